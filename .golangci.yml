@@ -1,10 +1,16 @@
 version: "2"
 linters:
   default: standard
-  enable: [bodyclose, copyloopvar, depguard, errorlint, gocritic, misspell, nolintlint, revive, unconvert, unparam, usestdlibvars, wastedassign]
+  enable: [bodyclose, copyloopvar, depguard, errorlint, forbidigo, gocritic, lll, misspell, nolintlint, revive, unconvert, unparam, usestdlibvars, wastedassign]
   exclusions:
     presets: [std-error-handling]
+    rules:
+      - {linters: [forbidigo], path: ^test/(crashfs|testsupport)/}
   settings:
+    lll: {line-length: 120, tab-width: 4}
+    forbidigo:
+      analyze-types: true
+      forbid: [{pattern: '^testing\.\w+\.Skip(f|Now)?$', msg: 'use SkipIfShort, SkipUnsupported or ExpectFailure'}]
     depguard:
       rules:
         kv:

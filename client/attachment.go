@@ -26,7 +26,8 @@ type attachment struct {
 }
 
 // isBehind reports whether only another session has delivered the watch's last event. If that event was lost
-// in a restore, this session will pass it in silence, so it must not advance the watch until it has delivered it too.
+// in a restore, this session will pass it without a message, so it must not advance the watch until it has delivered it
+// too.
 func (a *attachment) isBehind() bool { return a.cursor < a.watch.lastEvent }
 
 // getReceivedRevision returns the revision through which the watch has buffered every event.
@@ -53,7 +54,9 @@ func (c *Client) attachWatch(w *Watch) {
 		return
 	}
 	for _, s := range c.sessions {
-		if s.attachments != nil && !slices.ContainsFunc(w.attachments, func(a *attachment) bool { return a.session == s }) {
+		if s.attachments != nil && !slices.ContainsFunc(w.attachments, func(a *attachment) bool {
+			return a.session == s
+		}) {
 			c.addAttachment(w, s)
 		}
 	}
@@ -63,7 +66,7 @@ func (c *Client) addAttachment(w *Watch, s *session) {
 	cursor := w.getReceivedRevision()
 	c.lastWatchID++
 	// A watch that starts in the future may never catch up, so a move does not wait for it.
-	a := &attachment{id: c.lastWatchID, watch: w, session: s, lagging: cursor <= c.floor, cursor: cursor}
+	a := &attachment{id: c.lastWatchID, watch: w, session: s, lagging: cursor <= c.minRevision, cursor: cursor}
 	if a.lagging {
 		s.laggingCount++
 	}
@@ -145,8 +148,9 @@ func (a *attachment) clearLagging() {
 // that needs OnReady. An error means that the session cannot carry watches.
 func (c *Client) applyUpdate(s *session, update *kv.Update, ready []*Watch) ([]*Watch, error) {
 	s.revision = max(s.revision, update.Progress)
-	if update.Sequence != 0 && cmp.Or(cmp.Compare(update.Progress, c.floorSequenceRevision), cmp.Compare(update.Sequence, c.floorSequence)) > 0 {
-		c.floorSequence, c.floorSequenceRevision = update.Sequence, update.Progress
+	if update.Sequence != 0 &&
+		cmp.Or(cmp.Compare(update.Progress, c.minSequenceRevision), cmp.Compare(update.Sequence, c.minSequence)) > 0 {
+		c.minSequence, c.minSequenceRevision = update.Sequence, update.Progress
 	}
 	if s.attachments == nil {
 		return ready, nil
@@ -187,7 +191,7 @@ func (c *Client) applyUpdate(s *session, update *kv.Update, ready []*Watch) ([]*
 		}
 	}
 	s.progress = max(s.progress, update.Progress)
-	c.floor = max(c.floor, s.revision)
+	c.minRevision = max(c.minRevision, s.revision)
 	return ready, sessionErr
 }
 
@@ -225,7 +229,7 @@ func (c *Client) bufferEvents(a *attachment, batch kv.WatchEvents) (becameReady 
 	}
 	w.cursor = events[len(events)-1].KV.ModRevision
 	a.cursor, w.lastEvent, w.gapEnd = w.cursor, w.cursor, batch.GapEnd
-	c.floor, w.bufferedGapEnd = max(c.floor, w.cursor), max(w.bufferedGapEnd, batch.GapEnd)
+	c.minRevision, w.bufferedGapEnd = max(c.minRevision, w.cursor), max(w.bufferedGapEnd, batch.GapEnd)
 	for i := range events {
 		w.bufferBytes += getKeyValueSize(&events[i].KV) + getKeyValueSize(events[i].Previous)
 	}

@@ -19,7 +19,8 @@ func TestBacklogWaitsUnsentAndAdmitsRenewals(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	var sequences sync.Map
 	var receivedCount atomic.Int64
-	site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		if request.Op.Put == nil {
 			return execute()
 		}
@@ -40,12 +41,15 @@ func TestBacklogWaitsUnsentAndAdmitsRenewals(t *testing.T) {
 			}
 		})
 	}
-	clienttest.WaitUntil(t, "the active calls have arrived", func() bool { return receivedCount.Load() == activeCallCount })
+	clienttest.WaitUntil(t, "the active calls have arrived", func() bool {
+		return receivedCount.Load() == activeCallCount
+	})
 
 	shortContext, cancel := context.WithTimeout(ctx, 10*time.Millisecond)
 	defer cancel()
 	_, err = c.Do(shortContext, put)
-	if !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, kv.ErrUnknownOutcome) || !strings.Contains(err.Error(), "requests in progress") {
+	if !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, kv.ErrUnknownOutcome) ||
+		!strings.Contains(err.Error(), "requests in progress") {
 		t.Errorf("a waiting put returned %v, expected a timeout for a call slot, with a known outcome", err)
 	}
 	_, err = c.Do(ctx, &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{lease.GetID()}}})
@@ -63,7 +67,8 @@ func TestWritesBeyondTheCreditWaitUnsentAndHoldNoOtherKind(t *testing.T) {
 	lease, err := c.Grant(ctx, time.Hour)
 	testsupport.RequireNoError(t, err)
 	resumed := make(chan struct{})
-	site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		if request.Op.Put != nil {
 			select {
 			case <-resumed:
@@ -96,12 +101,41 @@ func TestWritesBeyondTheCreditWaitUnsentAndHoldNoOtherKind(t *testing.T) {
 	calls.Wait()
 }
 
+func TestOnlyAReadThatHasWaitedForCreditIsDeferred(t *testing.T) {
+	ctx, site, c := startSiteAndClient(t)
+	site.SetFaults(clienttest.Source, clienttest.Faults{Credit: 1})
+	var deferredCount atomic.Int64
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
+		if request.IsDeferred {
+			deferredCount.Add(1)
+			if request.IsWrite() || string(request.Op.Range.Keys.Key) == "alone" {
+				t.Errorf("%+v is deferred", request.Op)
+			}
+		}
+		time.Sleep(5 * time.Millisecond)
+		return execute()
+	})
+	clienttest.WaitUntil(t, "a read is deferred", func() bool {
+		var calls sync.WaitGroup
+		for range 3 {
+			calls.Go(func() { _, _, _ = c.Get(ctx, "concurrent") })
+			calls.Go(func() { _, _ = c.Put(ctx, "concurrent", nil) })
+		}
+		calls.Wait()
+		_, _, err := c.Get(ctx, "alone")
+		testsupport.RequireNoError(t, err)
+		return deferredCount.Load() > 0
+	})
+}
+
 func TestShedRequestIsRetriedWithItsIDAndHasAKnownOutcome(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	var log requestLog
 	arrivalTimes := make(chan time.Time, 2)
 	const retryAfter = 100 * time.Millisecond
-	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		switch log.addRequest(request) {
 		case 1:
 			arrivalTimes <- time.Now()
@@ -118,17 +152,21 @@ func TestShedRequestIsRetriedWithItsIDAndHasAKnownOutcome(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	requests, firstAt, secondAt := log.getRequests(), <-arrivalTimes, <-arrivalTimes
 	if requests[0].ID != requests[1].ID || secondAt.Sub(firstAt) < retryAfter/2 {
-		t.Errorf("the attempts had the IDs %v and %v, and were %v apart", requests[0].ID, requests[1].ID, secondAt.Sub(firstAt))
+		t.Errorf("the attempts had the IDs %v and %v, and were %v apart", requests[0].ID, requests[1].ID,
+			secondAt.Sub(firstAt))
 	}
-	if requests[1].Timeout <= 0 || requests[1].Timeout >= requests[0].Timeout || requests[0].Timeout > clienttest.Timeout {
-		t.Errorf("the attempts had the timeouts %v and %v, expected the context's remaining time", requests[0].Timeout, requests[1].Timeout)
+	if requests[1].Timeout <= 0 || requests[1].Timeout >= requests[0].Timeout ||
+		requests[0].Timeout > clienttest.Timeout {
+		t.Errorf("the attempts had the timeouts %v and %v, expected the context's remaining time", requests[0].Timeout,
+			requests[1].Timeout)
 	}
 	// The second put's first attempt is unresolved, which the shedding of its second does not change.
 	for _, isUnknown := range []bool{false, true} {
 		shortContext, cancel := context.WithTimeout(ctx, time.Second)
 		_, err = c.Put(shortContext, "key", nil)
 		cancel()
-		if !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, kv.ErrUnknownOutcome) != isUnknown || !strings.Contains(err.Error(), "shed") {
+		if !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, kv.ErrUnknownOutcome) != isUnknown ||
+			!strings.Contains(err.Error(), "shed") {
 			t.Errorf("a shed put returned %v, expected a timeout whose outcome is unknown: %t", err, isUnknown)
 		}
 	}

@@ -17,7 +17,8 @@ func BenchmarkMove(b *testing.B) {
 			site.SetLinked(true)
 			c := clienttest.StartClient(b, site.GetConfig())
 			for i := range watchCount {
-				if _, err := c.Watch(b.Context(), kv.SingleKey(fmt.Sprint(i)), client.WatchOptions{StartRevision: 2}); err != nil {
+				if _, err := c.Watch(b.Context(), kv.SingleKey(fmt.Sprint(i)),
+					client.WatchOptions{StartRevision: 2}); err != nil {
 					b.Fatal(err)
 				}
 			}

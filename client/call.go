@@ -46,7 +46,7 @@ type call struct {
 	isWrite bool
 	// isRelayed means that another client has numbered and stamped request.
 	isRelayed bool
-	// window indexes Client.windows, except in a renewal. stall is the last one in which the call got a turn, or nil.
+	// window indexes Client.windows, except in a renewal. stall is the last one in which the call got a token, or nil.
 	window int
 	stall  *renewalStall
 	// isUnresolved is true once an attempt may have taken effect without a reply.
@@ -55,7 +55,7 @@ type call struct {
 }
 
 // Do executes request, retrying until ctx ends. It ignores the request's ID,
-// OldestPending, FloorSequence, Group, GroupEpoch and Timeout, and does not modify it.
+// OldestPending, FloorSequence, Group, GroupEpoch, Timeout and IsDeferred, and does not modify it.
 // Floor counts only in a Monotonic read, and only if it exceeds GetFloor.
 // A renewal whose reply shows that a [Lease] of this client is gone ends that Lease.
 //
@@ -85,11 +85,13 @@ func (k *call) execute(ctx context.Context) (*kv.Response, error) {
 	if request.Renew == nil {
 		k.window = selectWindow(request, k.isWrite)
 		window := &c.windows[k.window]
-		if err := c.acquireCredit(ctx, window); err != nil {
+		hasWaited, err := c.acquireCredit(ctx, window)
+		if err != nil {
 			return nil, k.explainTimeout(err)
 		}
+		request.IsDeferred = hasWaited && k.window == readWindow
 		defer c.releaseCredit(window)
-		defer k.releaseTurn()
+		defer k.releaseToken()
 	}
 	if k.isWrite && !k.isRelayed {
 		k.request.ID, k.request.OldestPending = c.writer.beginWrite()
@@ -113,7 +115,7 @@ func (k *call) retryUntilDone(ctx context.Context) (*kv.Response, error) {
 			return nil, k.markUnresolved(k.explainTimeout(err))
 		}
 		if c.renewalStall != nil && c.renewalStall != k.stall && k.request.Renew == nil {
-			k.waitForTurn(ctx)
+			k.waitForToken(ctx)
 			continue
 		}
 		now := time.Now()
@@ -146,7 +148,8 @@ func (k *call) retryUntilDone(ctx context.Context) (*kv.Response, error) {
 		case kv.CodeOverloaded:
 			delay = max(failure.RetryAfter, retryDelay)
 		case kv.CodeUnavailable, kv.CodeIncompatible:
-			if k.isUnresolved = true; isCancelled {
+			k.isUnresolved = true
+			if isCancelled {
 				continue
 			}
 			select {
@@ -165,7 +168,8 @@ func (k *call) retryUntilDone(ctx context.Context) (*kv.Response, error) {
 		default:
 			return nil, err
 		}
-		if k.lastErr = err; delay > 0 {
+		k.lastErr = err
+		if delay > 0 {
 			c.mutex.Unlock()
 			wakeup.Sleep(ctx, delay/2+rand.N(delay/2))
 			c.mutex.Lock()
@@ -193,11 +197,13 @@ func (k *call) getRerouted(s *session) chan struct{} {
 func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *kv.Response, isCancelled bool, _ error) {
 	c := k.client
 	if !k.isSent && !k.isRelayed {
-		if k.isSent = true; k.isWrite || !k.request.Monotonic || k.request.Floor < c.floor {
-			k.request.Floor = c.floor
+		k.isSent = true
+		if k.isWrite || !k.request.Monotonic || k.request.Floor < c.minRevision {
+			k.request.Floor = c.minRevision
 		}
-		if k.request.FloorSequence = 0; k.isWrite && c.floorSequenceRevision == c.floor {
-			k.request.FloorSequence = c.floorSequence
+		k.request.FloorSequence = 0
+		if k.isWrite && c.minSequenceRevision == c.minRevision {
+			k.request.FloorSequence = c.minSequence
 		}
 	}
 	if !k.isRelayed {
@@ -207,20 +213,22 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 		k.request.Timeout = max(deadline.Sub(now), 1)
 	}
 	rerouted := k.getRerouted(s)
-	if s.attemptCount++; s.attemptCount == 1 {
+	s.attemptCount++
+	if s.attemptCount == 1 {
 		s.checkTimer.Reset(c.router.GetCheckDelay(s.id))
 	}
 	c.mutex.Unlock()
 	response, err := s.connection.DoUntil(ctx, rerouted, &k.request)
 	endedAt := time.Now()
 	c.mutex.Lock()
-	if s.attemptCount--; s.attemptCount == 0 {
+	s.attemptCount--
+	if s.attemptCount == 0 {
 		s.checkTimer.Stop()
 	}
 	c.router.ReleaseSession(endedAt, s.id, now)
 	if err == nil {
 		c.router.HandleReply(endedAt, s.id, now)
-		c.floor = max(c.floor, response.Revision)
+		c.minRevision = max(c.minRevision, response.Revision)
 	} else if k.request.Renew != nil && hasRenewalTimedOut(ctx) {
 		c.router.HandleRenewalTimeout(s.id, now)
 		c.stepRouter(time.Now())

@@ -33,12 +33,12 @@ type Client struct {
 
 	// mutex guards the fields below, and the client's sessions, calls, watches and leases.
 	// It is never held during I/O or a user's callback.
-	mutex  sync.Mutex
-	closed bool
-	floor  kv.Revision
-	// floorSequence is the latest Update.Sequence, which came with Progress floorSequenceRevision.
-	floorSequence         kv.ChangeSequence
-	floorSequenceRevision kv.Revision
+	mutex       sync.Mutex
+	closed      bool
+	minRevision kv.Revision
+	// minSequence is the latest Update.Sequence, which came with Progress minSequenceRevision.
+	minSequence         kv.ChangeSequence
+	minSequenceRevision kv.Revision
 
 	router    *route.Router
 	stepTimer *time.Timer
@@ -90,7 +90,8 @@ type Status struct {
 	Serving bool
 	// Assignment names the cluster that the client's group should use.
 	Assignment kv.Assignment
-	// Keyspace is Config.Keyspace, or else the one that the client found at its start. It uses no cluster that holds another.
+	// Keyspace is Config.Keyspace, or else the one that the client found at its start. It uses no cluster that holds
+	// another.
 	Keyspace kv.KeyspaceID
 }
 
@@ -129,7 +130,8 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	}
 	err = cmp.Or(c.startErr, err)
 	c.mutex.Unlock()
-	// The store refuses a write whose floor is too old to deduplicate. The session's first update normally sets the floor.
+	// The store refuses a write whose minimum revision is too old to deduplicate. The session's first update normally
+	// sets the minimum revision.
 	if err == nil && c.GetFloor() == 0 {
 		_, err = c.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}, Monotonic: true})
 	}
@@ -188,7 +190,7 @@ func (c *Client) GetID() kv.ClientID { return c.id }
 func (c *Client) GetFloor() kv.Revision {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.floor
+	return c.minRevision
 }
 
 // GetStatus returns where the client is connected.
@@ -197,7 +199,8 @@ func (c *Client) GetStatus() Status {
 	defer c.mutex.Unlock()
 	status := Status{ClusterIndex: -1, Assignment: c.router.GetAssignment(), Keyspace: c.router.GetKeyspace()}
 	if active := c.router.GetActive(); active != nil && !c.closed {
-		status.Cluster, status.ClusterIndex, status.Serving = active.Notice.Cluster, c.router.GetConfiguredIndex(active), active.IsServing()
+		status.Cluster, status.ClusterIndex, status.Serving = active.Notice.Cluster,
+			c.router.GetConfiguredIndex(active), active.IsServing()
 		s := c.findSession(active.ID)
 		status.Address = s.target.Address
 		if s.gateway != nil {

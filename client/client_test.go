@@ -30,7 +30,9 @@ func startSiteAndClient(t *testing.T) (context.Context, *clienttest.Site, *clien
 
 func waitForCluster(t *testing.T, c *client.Client, cluster int) {
 	t.Helper()
-	clienttest.WaitUntil(t, fmt.Sprintf("cluster %d serves the client", cluster), func() bool { return c.GetStatus().ClusterIndex == cluster })
+	clienttest.WaitUntil(t, fmt.Sprintf("cluster %d serves the client", cluster), func() bool {
+		return c.GetStatus().ClusterIndex == cluster
+	})
 }
 
 // requestLog records the requests that nodes receive.
@@ -61,7 +63,8 @@ func TestNewRejectsInvalidConfig(t *testing.T) {
 		"not host:port":    {{Protocol: "v1", Endpoints: []string{"localhost"}}},
 		"v3":               {{Protocol: "v3", Endpoints: valid.Endpoints}},
 	} {
-		if _, err := client.New(t.Context(), client.Config{Clusters: clusters}); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := client.New(t.Context(), client.Config{Clusters: clusters}); err == nil ||
+			!strings.Contains(err.Error(), expected) {
 			t.Errorf("New(%v) returned %v, expected an error with %q", clusters, err, expected)
 		}
 	}
@@ -85,14 +88,21 @@ func TestNewReportsWhyItCannotConnect(t *testing.T) {
 }
 
 func TestNewFindsTheAssignedCluster(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	for name, test := range map[string]struct {
 		prepare  func(*clienttest.Site)
 		expected int
 	}{
-		"unseeded target": {func(s *clienttest.Site) { s.SetFaults(clienttest.Target, clienttest.Faults{Unseeded: true}) }, clienttest.Source},
-		"silent target":   {func(s *clienttest.Site) { s.SetFaults(clienttest.Target, clienttest.Faults{Paused: true}) }, clienttest.Source},
-		"no progress":     {func(s *clienttest.Site) { s.SetFaults(clienttest.Source, clienttest.Faults{Lagging: true}) }, clienttest.Source},
-		"moved group":     {func(s *clienttest.Site) { s.Assign(clienttest.Target) }, clienttest.Target},
+		"unseeded target": {func(s *clienttest.Site) {
+			s.SetFaults(clienttest.Target, clienttest.Faults{Unseeded: true})
+		}, clienttest.Source},
+		"unresponsive target": {func(s *clienttest.Site) {
+			s.SetFaults(clienttest.Target, clienttest.Faults{Paused: true})
+		}, clienttest.Source},
+		"no progress": {func(s *clienttest.Site) {
+			s.SetFaults(clienttest.Source, clienttest.Faults{Lagging: true})
+		}, clienttest.Source},
+		"moved group": {func(s *clienttest.Site) { s.Assign(clienttest.Target) }, clienttest.Target},
 		"retired source": {func(s *clienttest.Site) {
 			s.Assign(clienttest.Target)
 			for _, node := range s.Nodes[clienttest.Source] {
@@ -107,7 +117,7 @@ func TestNewFindsTheAssignedCluster(t *testing.T) {
 			test.prepare(site)
 			c := clienttest.StartClient(t, site.GetConfig())
 			if c.GetFloor() == 0 {
-				t.Errorf("floor is 0 after New, with the store at revision %d", revision)
+				t.Errorf("minimum revision is 0 after New, with the store at revision %d", revision)
 			}
 			waitForCluster(t, c, test.expected)
 			idleCount := 0
@@ -115,7 +125,8 @@ func TestNewFindsTheAssignedCluster(t *testing.T) {
 				idleCount = 1
 			}
 			clienttest.WaitUntil(t, "the surplus sessions have closed", func() bool {
-				return site.GetCounts(test.expected).Sessions == 1 && site.GetCounts(1-test.expected).Sessions == idleCount
+				return site.GetCounts(test.expected).Sessions == 1 &&
+					site.GetCounts(1-test.expected).Sessions == idleCount
 			})
 		})
 	}
@@ -127,7 +138,8 @@ func TestRangeReadsAllPagesAtOneRevision(t *testing.T) {
 		site.Put(fmt.Sprintf("/r/%02d", i), "old")
 	}
 	expectedRevision := site.Put("/s", "outside")
-	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		defer site.Put("/r/24", "new")
 		return execute()
 	})
@@ -152,7 +164,8 @@ func TestRangeShrinksAPageThatIsTooLarge(t *testing.T) {
 	for i := range 25 {
 		site.Put(fmt.Sprintf("/r/%02d", i), "value")
 	}
-	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		if request.Op.Range != nil && request.Op.Range.Limit > 10 {
 			return nil, kv.ErrReplyTooLarge
 		}
@@ -163,12 +176,13 @@ func TestRangeShrinksAPageThatIsTooLarge(t *testing.T) {
 	}
 }
 
-func TestRequestsCarryTheFloorAndTheOldestPendingWrite(t *testing.T) {
+func TestRequestsCarryTheMinRevisionAndTheOldestPendingWrite(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	var log requestLog
 	arrived, release := make(chan struct{}), make(chan struct{})
 	signalArrival := sync.OnceFunc(func() { close(arrived) })
-	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		if request.ID.Sequence == 1 {
 			signalArrival()
 			<-release
@@ -192,30 +206,36 @@ func TestRequestsCarryTheFloorAndTheOldestPendingWrite(t *testing.T) {
 		expectedOldest := map[kv.RequestSequence]kv.RequestSequence{2: 1, 3: 3}[request.ID.Sequence]
 		if request.OldestPending != expectedOldest || request.Group != "group" || request.GroupEpoch != 1 ||
 			(!request.IsWrite() && (request.Floor != revision || !request.Monotonic)) {
-			t.Errorf("request is %+v, expected OldestPending %d and, for the read, Floor %d", request, expectedOldest, revision)
+			t.Errorf("request is %+v, expected OldestPending %d and, for the read, Floor %d", request, expectedOldest,
+				revision)
 		}
 	}
 }
 
-func TestWriteCarriesOnlyTheSequenceOfItsFloor(t *testing.T) {
+func TestWriteCarriesOnlyTheSequenceOfItsMinRevision(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	var log requestLog
-	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		log.addRequest(request)
 		return execute()
 	})
 	testsupport.WaitUntil(t, 30*time.Second, "a write that takes no revision carries a sequence", func() bool {
 		_, _, err := c.Delete(ctx, kv.SingleKey("missing"))
 		testsupport.RequireNoError(t, err)
-		return slices.ContainsFunc(log.getRequests(), func(request kv.Request) bool { return request.FloorSequence != 0 })
+		return slices.ContainsFunc(log.getRequests(), func(request kv.Request) bool {
+			return request.FloorSequence != 0
+		})
 	})
 	for range 3 {
 		_, err := c.Put(ctx, "key", nil)
 		testsupport.RequireNoError(t, err)
 	}
 	for _, request := range log.getRequests() {
-		if sequence := request.FloorSequence; sequence != 0 && sequence != kv.ChangeSequence(request.Floor*clienttest.SequencesPerRevision) {
-			t.Errorf("a write has floor %d and sequence %d, which belongs to another revision", request.Floor, sequence)
+		if sequence := request.FloorSequence; sequence != 0 &&
+			sequence != kv.ChangeSequence(request.Floor*clienttest.SequencesPerRevision) {
+			t.Errorf("a write has minimum revision %d and sequence %d, which belongs to another revision",
+				request.Floor, sequence)
 		}
 	}
 }
@@ -223,9 +243,10 @@ func TestWriteCarriesOnlyTheSequenceOfItsFloor(t *testing.T) {
 func TestWriteWithALostReplyTakesEffectOnce(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	var log requestLog
-	site.SetInterceptor(func(ctx context.Context, node *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(ctx context.Context, node *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		response, err := execute()
-		site.Put("other", "raises the floor")
+		site.Put("other", "raises the minimum revision")
 		switch log.addRequest(request) {
 		case 1:
 			return nil, kv.ErrUnavailable
@@ -241,11 +262,13 @@ func TestWriteWithALostReplyTakesEffectOnce(t *testing.T) {
 		Then: []kv.Op{{Put: &kv.PutRequest{Key: []byte("key")}}},
 	})
 	if err != nil || !result.Succeeded || revision != 2 {
-		t.Fatalf("Txn returned %+v, %d, %v; expected the first execution's success at revision 2", result, revision, err)
+		t.Fatalf("Txn returned %+v, %d, %v; expected the first execution's success at revision 2", result, revision,
+			err)
 	}
 	requests := log.getRequests()
 	for _, request := range requests {
-		if len(requests) < 3 || request.ID != requests[0].ID || request.Floor != requests[0].Floor || request.OldestPending != 1 {
+		if len(requests) < 3 || request.ID != requests[0].ID || request.Floor != requests[0].Floor ||
+			request.OldestPending != 1 {
 			t.Errorf("one of %d copies is %+v; the first is %+v", len(requests), request, requests[0])
 		}
 	}
@@ -261,15 +284,18 @@ func TestFencedWriteDoesNotWaitForWatches(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	_, err = watch.Next(ctx)
 	testsupport.RequireNoError(t, err)
-	clienttest.WaitUntil(t, "the target has the watch", func() bool { return site.GetCounts(clienttest.Target).Watches == 1 })
-	if status := c.GetStatus(); status.Cluster != "source" || status.Assignment != (kv.Assignment{Cluster: "target", Epoch: 2}) {
+	clienttest.WaitUntil(t, "the target has the watch", func() bool {
+		return site.GetCounts(clienttest.Target).Watches == 1
+	})
+	if status := c.GetStatus(); status.Cluster != "source" ||
+		status.Assignment != (kv.Assignment{Cluster: "target", Epoch: 2}) {
 		t.Errorf("status is %+v before the target caught up", status)
 	}
 	site.SetFaults(clienttest.Target, clienttest.Faults{})
 	waitForCluster(t, c, clienttest.Target)
 }
 
-func TestRequestsSurviveSilence(t *testing.T) {
+func TestRequestsSurviveIdleTime(t *testing.T) {
 	for name, pause := range map[string]func(*clienttest.Site, *client.Client){
 		"node": func(s *clienttest.Site, c *client.Client) { s.FindNode(c).SetFaults(clienttest.Faults{Paused: true}) },
 		"cluster": func(s *clienttest.Site, _ *client.Client) {
@@ -292,7 +318,8 @@ func TestRequestsSurviveSilence(t *testing.T) {
 func TestRequestMovesWhenAServingNodeNeverAnswersIt(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	stuck := site.FindNode(c)
-	site.SetInterceptor(func(ctx context.Context, node *clienttest.Node, _ *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(ctx context.Context, node *clienttest.Node, _ *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		if node == stuck {
 			<-ctx.Done()
 			return nil, ctx.Err()
@@ -306,7 +333,8 @@ func TestRequestMovesWhenAServingNodeNeverAnswersIt(t *testing.T) {
 func TestUnknownOutcomeIsReportedOnlyForASentWrite(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	var onArrival atomic.Pointer[context.CancelFunc]
-	site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, _ *kv.Request, _ executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, _ *kv.Request,
+		_ executeFunc) (*kv.Response, error) {
 		go (*onArrival.Load())()
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -317,13 +345,16 @@ func TestUnknownOutcomeIsReportedOnlyForASentWrite(t *testing.T) {
 		return interrupted
 	}
 	interrupted := newInterruptedContext()
-	if _, err := c.Put(interrupted, "key", nil); !errors.Is(err, context.Canceled) || !errors.Is(err, kv.ErrUnknownOutcome) {
+	if _, err := c.Put(interrupted, "key", nil); !errors.Is(err, context.Canceled) ||
+		!errors.Is(err, kv.ErrUnknownOutcome) {
 		t.Errorf("interrupted Put returned %v", err)
 	}
-	if _, err := c.Put(interrupted, "key", nil); !errors.Is(err, context.Canceled) || errors.Is(err, kv.ErrUnknownOutcome) {
+	if _, err := c.Put(interrupted, "key", nil); !errors.Is(err, context.Canceled) ||
+		errors.Is(err, kv.ErrUnknownOutcome) {
 		t.Errorf("unsent Put returned %v", err)
 	}
-	if _, _, err := c.Get(newInterruptedContext(), "key"); !errors.Is(err, context.Canceled) || errors.Is(err, kv.ErrUnknownOutcome) {
+	if _, _, err := c.Get(newInterruptedContext(), "key"); !errors.Is(err, context.Canceled) ||
+		errors.Is(err, kv.ErrUnknownOutcome) {
 		t.Errorf("interrupted Get returned %v", err)
 	}
 	onArrival.Store(new(context.CancelFunc(c.Close)))
@@ -337,10 +368,12 @@ func TestUnknownOutcomeIsReportedOnlyForASentWrite(t *testing.T) {
 
 func TestDefiniteErrorsAreNotRetried(t *testing.T) {
 	ctx, _, c := startSiteAndClient(t)
-	if _, err := c.PutWithLease(ctx, "key", nil, 99); !errors.Is(err, kv.ErrLeaseNotFound) || errors.Is(err, kv.ErrUnknownOutcome) {
+	if _, err := c.PutWithLease(ctx, "key", nil, 99); !errors.Is(err, kv.ErrLeaseNotFound) ||
+		errors.Is(err, kv.ErrUnknownOutcome) {
 		t.Errorf("Put with a missing lease returned %v", err)
 	}
-	if _, err := c.Put(ctx, "key", make([]byte, kv.MaxRequestBytes)); kv.ConvertError(err).Code != kv.CodeRequestTooLarge {
+	if _, err := c.Put(ctx, "key",
+		make([]byte, kv.MaxRequestBytes)); kv.ConvertError(err).Code != kv.CodeRequestTooLarge {
 		t.Errorf("oversized Put returned %v", err)
 	}
 }

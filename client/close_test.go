@@ -20,7 +20,8 @@ func TestSecondCloseWaitsForTheCallbacksOfTheFirst(t *testing.T) {
 			c.Close()
 			hasSecondReturned.Store(true)
 		})
-		if time.Sleep(200 * time.Millisecond); hasSecondReturned.Load() {
+		time.Sleep(200 * time.Millisecond)
+		if hasSecondReturned.Load() {
 			t.Error("Close returned while a callback was running")
 		}
 	}})

@@ -50,7 +50,8 @@ type Config struct {
 	// that it returns, unless nil, is called once with the result. Both may run
 	// concurrently with other calls, and must not block.
 	TraceRenewal func(lease kv.LeaseID) func(Renewal)
-	// Logger gets an error when the client refuses a cluster that holds another keyspace. The default is slog.Default().
+	// Logger gets an error when the client refuses a cluster that holds another keyspace. The default is
+	// slog.Default().
 	Logger *slog.Logger
 	// IsForwarder is set only by a node that forwards its clients to the gateways.
 	IsForwarder bool
@@ -100,7 +101,8 @@ func (c *Config) followsTopology() bool { return !c.DisableDiscovery && !c.IsFor
 func (c *Config) newRouter() *route.Router {
 	clusters, endpointCounts := make([]kv.ClusterTopology, len(c.Clusters)), make([]int, len(c.Clusters))
 	for i, cluster := range c.Clusters {
-		clusters[i], endpointCounts[i] = kv.ClusterTopology{Name: cluster.Name, Protocol: cluster.Protocol}, len(cluster.Endpoints)
+		clusters[i], endpointCounts[i] = kv.ClusterTopology{Name: cluster.Name, Protocol: cluster.Protocol},
+			len(cluster.Endpoints)
 		for _, address := range cluster.Endpoints {
 			clusters[i].Nodes = append(clusters[i].Nodes, kv.Server{Address: address})
 		}

@@ -30,13 +30,16 @@ func LoadCredentials(directory string) (*Credentials, error) {
 
 // WrapDialer returns a dialer that speaks TLS over dial to any node or gateway of the certificate's
 // site, for an etcd client's grpc.WithContextDialer. With nil credentials it returns dial.
-func (c *Credentials) WrapDialer(dial func(context.Context, string) (net.Conn, error)) func(context.Context, string) (net.Conn, error) {
+func (c *Credentials) WrapDialer(
+	dial func(context.Context, string) (net.Conn, error),
+) func(context.Context, string) (net.Conn, error) {
 	if c == nil {
 		return dial
 	}
 	site := c.loaded.GetIdentity().Site
 	return c.loaded.WrapDialer(dial, security.Identity{Role: security.RoleNode, Site: site},
-		security.Identity{Role: security.RoleGateway, Site: site}, security.Identity{Role: security.RoleBridge, Site: site})
+		security.Identity{Role: security.RoleGateway, Site: site},
+		security.Identity{Role: security.RoleBridge, Site: site})
 }
 
 // newNodeDialer returns the dialer of target. With credentials it accepts only nodes of their site,
@@ -71,7 +74,8 @@ func (c *Config) newDialer(onConnect func(net.Conn)) socket.DialFunc {
 		conn, err := connect(ctx, address)
 		if err == nil {
 			socket.UseLinearTimeouts(conn) // Config.Dial may not be socket.DialTCP.
-			// Linux would acknowledge each of the first segments in a packet of its own, although an answer follows at once.
+			// Linux would acknowledge each of the first segments in a packet of its own, although an answer follows at
+			// once.
 			socket.DelayAcks(conn)
 			socket.LimitUnsentBytes(conn, mux.MaxUnsentBytes)
 			onConnect(conn)

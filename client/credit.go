@@ -17,7 +17,8 @@ type creditWindow struct {
 	waiters route.Waiters[chan struct{}]
 }
 
-// The kinds of call have a window each, because one kind can be stalled while another is served. A renewal needs no credit.
+// The kinds of call have a window each, because one kind can be stalled while another is served. A renewal needs no
+// credit.
 const (
 	writeWindow = iota
 	readWindow
@@ -36,10 +37,10 @@ func selectWindow(request *kv.Request, isWrite bool) int {
 }
 
 // acquireCredit releases the mutex while it waits. Close ends the active calls, which admits the waiting ones.
-func (c *Client) acquireCredit(ctx context.Context, w *creditWindow) error {
+func (c *Client) acquireCredit(ctx context.Context, w *creditWindow) (hasWaited bool, _ error) {
 	if w.activeCount == 0 || w.waiters.GetCount() == 0 && w.activeCount < c.getCredit(time.Now(), w) {
 		w.activeCount++
-		return nil
+		return false, nil
 	}
 	admitted := make(chan struct{})
 	deadline, _ := ctx.Deadline()
@@ -52,10 +53,11 @@ func (c *Client) acquireCredit(ctx context.Context, w *creditWindow) error {
 	c.mutex.Lock()
 	select {
 	case <-admitted:
-		return nil
+		return true, nil
 	default:
 		w.waiters.Remove(waiter)
-		return fmt.Errorf("%w (not sent: the client has %d requests in progress, which is its credit)", ctx.Err(), w.activeCount)
+		return true, fmt.Errorf("%w (not sent: the client has %d requests in progress, which is its credit)",
+			ctx.Err(), w.activeCount)
 	}
 }
 

@@ -32,7 +32,8 @@ func (m *modelSession) receiveMessage() {
 	}
 	m.watches = slices.DeleteFunc(m.watches, func(w *modelWatch) bool { return slices.Contains(message.Cancel, w.id) })
 	for _, request := range message.Attach {
-		m.watches = append(m.watches, &modelWatch{id: request.ID, key: request.Keys.Key[0], next: request.StartRevision})
+		m.watches = append(m.watches,
+			&modelWatch{id: request.ID, key: request.Keys.Key[0], next: request.StartRevision})
 	}
 }
 
@@ -108,7 +109,8 @@ func checkCursorHistory(t *testing.T, seed uint64) {
 			expected = selectEvents(history[start:cursor+1], w.keys.Key[0])
 		}
 		if !slices.EqualFunc(delivered[w], expected, func(a, b kv.Event) bool { return a.KV.Version == b.KV.Version }) {
-			t.Fatalf("seed %d: watch from %d has cursor %d and delivered %v, expected %v", seed, start, cursor, delivered[w], expected)
+			t.Fatalf("seed %d: watch from %d has cursor %d and delivered %v, expected %v", seed, start, cursor,
+				delivered[w], expected)
 		}
 	}
 
@@ -120,7 +122,12 @@ func checkCursorHistory(t *testing.T, seed uint64) {
 			var events []kv.Event
 			for range 1 + random.IntN(3) {
 				eventCount++
-				events = append(events, kv.Event{KV: kv.KeyValue{Key: []byte{'a' + byte(random.IntN(4))}, ModRevision: kv.Revision(len(history)), Version: eventCount}})
+				events = append(events, kv.Event{
+					KV: kv.KeyValue{
+						Key: []byte{'a' + byte(random.IntN(4))}, ModRevision: kv.Revision(len(history)),
+						Version: eventCount,
+					},
+				})
 			}
 			history = append(history, events)
 		case choice < 14:
@@ -136,11 +143,14 @@ func checkCursorHistory(t *testing.T, seed uint64) {
 		case choice == 37:
 			c.sessions = slices.DeleteFunc(c.sessions, func(s *session) bool { return s == m.session })
 			c.detachWatches(m.session)
-			if sessions = slices.DeleteFunc(sessions, func(other *modelSession) bool { return other == m }); len(sessions) == 0 {
+			sessions = slices.DeleteFunc(sessions, func(other *modelSession) bool { return other == m })
+			if len(sessions) == 0 {
 				addSession()
 			}
 		case choice == 38 && len(watches) < 6:
-			options := WatchOptions{StartRevision: kv.Revision(1 + random.IntN(len(history)+3)), BufferBytes: 1 + random.IntN(1000)}
+			options := WatchOptions{
+				StartRevision: kv.Revision(1 + random.IntN(len(history)+3)), BufferBytes: 1 + random.IntN(1000),
+			}
 			w, err := c.Watch(t.Context(), kv.KeyRange{Key: []byte{'a' + byte(random.IntN(4))}}, options)
 			if err != nil {
 				t.Fatal(err)
@@ -182,11 +192,14 @@ func TestCompactionOnOneSessionDoesNotEndAWatchThatAnotherCarries(t *testing.T) 
 	w, _ := c.Watch(t.Context(), kv.SingleKey("a"), WatchOptions{StartRevision: 5})
 	endWatch := func(s *session) kv.WatchRequest {
 		request := s.takeMessage().Attach[0]
-		_, _ = c.applyUpdate(s, &kv.Update{Ended: []kv.WatchEnd{{ID: request.ID, Error: *kv.NewCompactedError(5, 8)}}, Progress: 50}, nil)
+		_, _ = c.applyUpdate(s, &kv.Update{
+			Ended: []kv.WatchEnd{{ID: request.ID, Error: *kv.NewCompactedError(5, 8)}}, Progress: 50,
+		}, nil)
 		return request
 	}
 	endWatch(candidate)
-	_, _ = c.applyUpdate(active, &kv.Update{CaughtUp: []kv.WatchID{active.takeMessage().Attach[0].ID}, Progress: 9}, nil)
+	_, _ = c.applyUpdate(active, &kv.Update{CaughtUp: []kv.WatchID{active.takeMessage().Attach[0].ID}, Progress: 9},
+		nil)
 	if _, err := w.Poll(); err != nil {
 		t.Fatalf("Poll returned %v while the active session carried the watch", err)
 	}

@@ -11,7 +11,8 @@ func TestLibraryLinksNoServerOrFaultCode(t *testing.T) {
 	const internalPrefix = "github.com/zorvanne/cutover/internal/"
 	allowed := []string{
 		"base/bootclock", "base/codec", "base/fifo", "base/inputlag", "base/version", "base/wakeup",
-		"flow/headroom", "flow/peak", "flow/route", "flow/upstream", "network/access", "network/security", "network/socket",
+		"flow/headroom", "flow/peak", "flow/route", "flow/upstream", "network/access", "network/security",
+		"network/socket",
 		"replication", "wire", "wire/mux", "wire/wirev1", "wire/wirev2",
 	}
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", ".", "./concurrency").Output()

@@ -14,13 +14,15 @@ import (
 
 func TestDialerRepeatsOnlyARecentRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const refusing, silent = "refusing address", "silent address"
+		const refusing, unresponsive = "refusing address", "unresponsive address"
 		defer func() {
 			recentRefusals.mutex.Lock()
 			defer recentRefusals.mutex.Unlock()
 			delete(recentRefusals.refusals, refusing)
 		}()
-		dialErrors := map[string]error{refusing: fmt.Errorf("connect: %w", syscall.ECONNREFUSED), silent: os.ErrDeadlineExceeded}
+		dialErrors := map[string]error{
+			refusing: fmt.Errorf("connect: %w", syscall.ECONNREFUSED), unresponsive: os.ErrDeadlineExceeded,
+		}
 		dialCount := 0
 		dial := limitDialer(func(_ context.Context, address string) (net.Conn, error) {
 			dialCount++
@@ -32,14 +34,16 @@ func TestDialerRepeatsOnlyARecentRefusal(t *testing.T) {
 			expectedDialCount int
 		}{
 			{0, refusing, 1},
-			{0, silent, 2},
-			{0, silent, 3},
+			{0, unresponsive, 2},
+			{0, unresponsive, 3},
 			{refusalMemory - 1, refusing, 3},
 			{1, refusing, 4},
 		} {
 			time.Sleep(step.delay)
-			if _, err := dial(t.Context(), step.address); !errors.Is(err, dialErrors[step.address]) || dialCount != step.expectedDialCount {
-				t.Errorf("step %d: got %v after %d dials; expected %v after %d", index, err, dialCount, dialErrors[step.address], step.expectedDialCount)
+			if _, err := dial(t.Context(), step.address); !errors.Is(err, dialErrors[step.address]) ||
+				dialCount != step.expectedDialCount {
+				t.Errorf("step %d: got %v after %d dials; expected %v after %d", index, err, dialCount,
+					dialErrors[step.address], step.expectedDialCount)
 			}
 		}
 	})

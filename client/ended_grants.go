@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// minEndedGrantCount is how many ids of ended leases a client remembers at least. It remembers at most twice as many.
+	// minEndedGrantCount is how many ids of ended leases a client remembers at least. It remembers at most twice as
+	// many.
 	minEndedGrantCount = 16384
 	// maxUnresolvedGrantCount is how many of the latest grants with an unknown outcome it remembers for each.
 	maxUnresolvedGrantCount = 16
@@ -41,7 +42,8 @@ func (c *Client) supersedeGrant(request *kv.Request, response *kv.Response) {
 		c.endedGrants.recordGrant(id, response.Leases[0].GrantID)
 	default:
 		retained := grantIDs[max(1, len(grantIDs)-maxUnresolvedGrantCount+1):]
-		c.endedGrants.recordGrant(id, slices.Concat(grantIDs[:1], retained, []kv.GrantID{replication.ComputeGrantID(request.ID)})...)
+		c.endedGrants.recordGrant(id,
+			slices.Concat(grantIDs[:1], retained, []kv.GrantID{replication.ComputeGrantID(request.ID)})...)
 	}
 }
 

@@ -132,7 +132,9 @@ func (c *Client) reportGatewayArrivals(now time.Time) {
 }
 
 // openSession is an openFunc. It does not block.
-func (g *gatewayConnection) openSession(_ context.Context, target route.Target, hello kv.Hello, onConnect func()) (connection, error) {
+func (g *gatewayConnection) openSession(
+	_ context.Context, target route.Target, hello kv.Hello, onConnect func(),
+) (connection, error) {
 	format, err := codec.ParseFormat(target.Protocol)
 	if err != nil {
 		return nil, err

@@ -39,13 +39,16 @@ func TestWritesWatchesAndLeasesOutliveTheirGateway(t *testing.T) {
 			first, last := site.GetRevision()+1, site.GetRevision()
 			// The second fault leaves only the nodes.
 			for remainingCount := 1; remainingCount >= 0; remainingCount-- {
-				clienttest.WaitUntil(t, "a gateway serves", func() bool { return gateways[c.GetStatus().Gateway] != nil })
+				clienttest.WaitUntil(t, "a gateway serves", func() bool {
+					return gateways[c.GetStatus().Gateway] != nil
+				})
 				failed := c.GetStatus().Gateway
 				injectFault(ctx, gateways[failed])
 				delete(gateways, failed)
 				for status := c.GetStatus(); status.Gateway == failed || !status.Serving; status = c.GetStatus() {
 					revision, err := c.Put(ctx, "key", nil)
-					if last++; err != nil || revision != last {
+					last++
+					if err != nil || revision != last {
 						t.Fatalf("a put returned revision %d and %v, expected revision %d", revision, err, last)
 					}
 					time.Sleep(10 * time.Millisecond)
@@ -83,13 +86,16 @@ func TestOnlyAClientThatAllowsItFollowsTheTopology(t *testing.T) {
 func TestNewExplainsAnUnusableGateway(t *testing.T) {
 	t.Parallel()
 	site := clienttest.StartSite(t)
-	_, err := client.New(clienttest.NewContext(t), client.Config{Gateways: []string{site.Nodes[clienttest.Source][0].Address}})
+	_, err := client.New(clienttest.NewContext(t),
+		client.Config{Gateways: []string{site.Nodes[clienttest.Source][0].Address}})
 	if !errors.Is(err, kv.ErrIncompatible) {
 		t.Errorf("New with a node as its gateway returned %v, expected kv.ErrIncompatible", err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
-	_, err = client.New(ctx, client.Config{Gateways: []string{site.StartGateway().Address}, Keyspace: clienttest.ForeignKeyspace})
+	_, err = client.New(ctx, client.Config{
+		Gateways: []string{site.StartGateway().Address}, Keyspace: clienttest.ForeignKeyspace,
+	})
 	if !errors.Is(err, client.ErrKeyspaceMismatch) || !strings.Contains(err.Error(), fmt.Sprint(clienttest.Keyspace)) {
 		t.Errorf("New with another keyspace's gateway returned %v, expected a mismatch that names its keyspace", err)
 	}
@@ -111,7 +117,8 @@ func BenchmarkIdleClient(b *testing.B) {
 			site.SetLinked(true)
 			config, g := site.GetConfig(), site.StartGateway()
 			site.PublishTopology(g)
-			if config.Direct = !usesGateway; usesGateway {
+			config.Direct = !usesGateway
+			if usesGateway {
 				config = client.Config{Gateways: []string{g.Address}}
 			}
 			getHeapBytes := func() float64 {

@@ -24,7 +24,8 @@ type clusterRefusal struct {
 func (c *Client) checkNotice(s *session, notice kv.Notice) error {
 	refusal := &c.refusals[s.cluster]
 	if !c.router.IsForeign(notice) {
-		if refusal.err = nil; notice.Empty {
+		refusal.err = nil
+		if notice.Empty {
 			refusal.err = kv.NewEmptyClusterError(notice.Cluster)
 		}
 		if c.router.GetKeyspace() == 0 {

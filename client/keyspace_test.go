@@ -51,7 +51,8 @@ func newDelayedConfig(site *clienttest.Site, lateCluster int) client.Config {
 // countRequests returns the number of requests that reach cluster from now on.
 func countRequests(site *clienttest.Site, cluster int) *atomic.Int64 {
 	var count atomic.Int64
-	site.SetInterceptor(func(_ context.Context, node *clienttest.Node, _ *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+	site.SetInterceptor(func(_ context.Context, node *clienttest.Node, _ *kv.Request,
+		execute func() (*kv.Response, error)) (*kv.Response, error) {
 		if node.Cluster == cluster {
 			count.Add(1)
 		}
@@ -109,9 +110,11 @@ func TestRunningClientSendsNothingToAnotherKeyspace(t *testing.T) {
 
 	site.SetFaults(clienttest.Source, clienttest.Faults{Foreign: true})
 	clienttest.WaitUntil(t, "the client logs the refusal", func() bool { return len(messages) > 0 })
-	requestCount, attachCount := countRequests(site, clienttest.Source), site.GetCounts(clienttest.Source).AttachMessages
+	requestCount, attachCount := countRequests(site, clienttest.Source),
+		site.GetCounts(clienttest.Source).AttachMessages
 	requireText(t, putWithin(t, c, time.Second), clienttest.Keyspace, clienttest.ForeignKeyspace)
-	if counts := site.GetCounts(clienttest.Source); requestCount.Load() != 0 || counts.AttachMessages != attachCount || len(messages) != 1 {
+	if counts := site.GetCounts(clienttest.Source); requestCount.Load() != 0 || counts.AttachMessages != attachCount ||
+		len(messages) != 1 {
 		t.Fatalf("the other keyspace got %d requests and %d watches, with %d log lines; expected 0, 0 and 1",
 			requestCount.Load(), counts.AttachMessages-attachCount, len(messages))
 	}
@@ -136,7 +139,8 @@ func TestNewClientNeverUsesAnOutdatedSource(t *testing.T) {
 			node.Kill()
 		}
 		if err := putWithin(t, c, time.Second); err == nil || requestCount.Load() != 0 {
-			t.Fatalf("with the faults %+v the source got %d requests, and a write without the target returned %v", faults, requestCount.Load(), err)
+			t.Fatalf("with the faults %+v the source got %d requests, and a write without the target returned %v",
+				faults, requestCount.Load(), err)
 		}
 	}
 }
@@ -174,6 +178,7 @@ func TestPinnedClientUsesOnlyItsKeyspace(t *testing.T) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
 	if _, err := client.New(ctx, config); !errors.Is(err, client.ErrKeyspaceMismatch) || requestCount.Load() != 0 {
-		t.Errorf("New returned %v after %d requests with an unreachable target, expected ErrKeyspaceMismatch after none", err, requestCount.Load())
+		t.Errorf("New returned %v after %d requests with an unreachable target, "+
+			"expected ErrKeyspaceMismatch after none", err, requestCount.Load())
 	}
 }

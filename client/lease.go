@@ -89,7 +89,10 @@ func (c *Client) grantOnce(ctx context.Context, id kv.LeaseID, ttl time.Duration
 		return nil, err
 	}
 	granted := response.Leases[0]
-	l := &Lease{client: c, id: granted.ID, grantID: granted.GrantID, ttl: time.Duration(granted.TTLSeconds) * time.Second, grantRevision: response.Revision}
+	l := &Lease{
+		client: c, id: granted.ID, grantID: granted.GrantID, ttl: time.Duration(granted.TTLSeconds) * time.Second,
+		grantRevision: response.Revision,
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	l.extendValidity(response, sentAt, bootclock.Now())
@@ -106,9 +109,10 @@ func (c *Client) grantOnce(ctx context.Context, id kv.LeaseID, ttl time.Duration
 }
 
 // Revoke ends a lease and deletes its keys in one revision, which it returns.
-// If id is that of a [Lease] of this client, also of one of the last 16,384 that have ended, it revokes only this client's latest grant
-// of id, which may be one through [Client.Do] or one of the last 16 with an unknown outcome. To name one Lease, use [Lease.Revoke].
-// For any other id it revokes whichever lease has it now, as a kv.RevokeRequest passed to [Client.Do] always does.
+// If id is that of a [Lease] of this client, also of one of the last 16,384 that have ended, it revokes only this
+// client's latest grant of id, which may be one through [Client.Do] or one of the last 16 with an unknown outcome. To
+// name one Lease, use [Lease.Revoke]. For any other id it revokes whichever lease has it now, as a kv.RevokeRequest
+// passed to [Client.Do] always does.
 func (c *Client) Revoke(ctx context.Context, id kv.LeaseID) (revision kv.Revision, err error) {
 	c.mutex.Lock()
 	l := c.leases[id]
@@ -125,7 +129,8 @@ func (c *Client) Revoke(ctx context.Context, id kv.LeaseID) (revision kv.Revisio
 		return c.executeForRevision(ctx, &kv.Request{Revoke: &kv.RevokeRequest{ID: id}})
 	}
 	for _, grantID := range slices.Backward(grantIDs) {
-		revision, err = c.executeForRevision(ctx, &kv.Request{Revoke: &kv.RevokeRequest{ID: id, ChecksGrant: true, GrantID: grantID}})
+		revision, err = c.executeForRevision(ctx,
+			&kv.Request{Revoke: &kv.RevokeRequest{ID: id, ChecksGrant: true, GrantID: grantID}})
 		if !errors.Is(err, kv.ErrLeaseNotFound) {
 			break
 		}
@@ -139,7 +144,8 @@ func (l *Lease) Revoke(ctx context.Context) (kv.Revision, error) {
 	l.client.mutex.Lock()
 	l.end(kv.NewError(kv.CodeLeaseNotFound, "lease %x was revoked", int64(l.id)))
 	l.client.mutex.Unlock()
-	return l.client.executeForRevision(ctx, &kv.Request{Revoke: &kv.RevokeRequest{ID: l.id, ChecksGrant: true, GrantID: l.grantID}})
+	return l.client.executeForRevision(ctx,
+		&kv.Request{Revoke: &kv.RevokeRequest{ID: l.id, ChecksGrant: true, GrantID: l.grantID}})
 }
 
 // GetID returns the lease's ID.

@@ -18,7 +18,8 @@ import (
 func TestDueLeasesShareOneRenewal(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	var log requestLog
-	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		if request.Renew != nil && len(request.Renew.IDs) > 1 {
 			log.addRequest(request)
 		}
@@ -35,7 +36,8 @@ func TestRetryOfARenewalKeepsItsIDAndTheNextRenewalHasAnother(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	var seenIDs sync.Map
 	var retries requestLog
-	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		if request.Renew != nil {
 			if _, isRetry := seenIDs.LoadOrStore(request.Renew.GetRenewal(0).ID, true); !isRetry {
 				return nil, kv.ErrUnavailable
@@ -60,13 +62,15 @@ func TestRenewalCarriesTheLastLeaseClockPlusTheTimeSince(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	const grantClock, renewalClock, period = time.Hour, 2 * time.Hour, 2 * time.Second
 	var log requestLog
-	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		response, err := execute()
 		if err != nil {
 			return nil, err
 		}
 		stamped := *response
-		if stamped.LeaseClock = grantClock; request.Renew != nil {
+		stamped.LeaseClock = grantClock
+		if request.Renew != nil {
 			stamped.LeaseClock = renewalClock
 			log.addRequest(request)
 		}
@@ -79,14 +83,16 @@ func TestRenewalCarriesTheLastLeaseClockPlusTheTimeSince(t *testing.T) {
 		return len(requests) > 1 && requests[len(requests)-1].Renew.GetRenewal(0).SendClock >= renewalClock+period
 	})
 	if first := log.getRequests()[0].Renew.GetRenewal(0).SendClock; first < grantClock+period || first >= renewalClock {
-		t.Errorf("first renewal has SendClock %v, expected at least %v and less than %v", first, grantClock+period, renewalClock)
+		t.Errorf("first renewal has SendClock %v, expected at least %v and less than %v", first, grantClock+period,
+			renewalClock)
 	}
 }
 
 func TestRenewalOfAShortTTLHasASendClockThatBackdatesNothing(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	var log requestLog
-	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		if request.Renew != nil {
 			log.addRequest(request)
 		}
@@ -103,7 +109,8 @@ func TestRenewalOfAShortTTLHasASendClockThatBackdatesNothing(t *testing.T) {
 func TestValidityCountsFromTheSendTime(t *testing.T) {
 	t.Parallel()
 	site := clienttest.StartSite(t)
-	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		defer time.Sleep(200 * time.Millisecond)
 		return execute()
 	})
@@ -122,11 +129,13 @@ func TestValidityCountsFromTheSendTime(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	grantDeadline := lease.GetDeadline()
 	renewal := <-renewals
-	if renewal.Err != nil || renewal.Lease != lease.GetID() || renewal.CompletedAt.Sub(renewal.SentAt) < 200*time.Millisecond {
+	if renewal.Err != nil || renewal.Lease != lease.GetID() ||
+		renewal.CompletedAt.Sub(renewal.SentAt) < 200*time.Millisecond {
 		t.Fatalf("renewal is %+v", renewal)
 	}
 	clienttest.WaitUntil(t, "the deadline advances", func() bool { return lease.GetDeadline().After(grantDeadline) })
-	if validFor := lease.GetDeadline().Sub(renewal.SentAt); lease.GetTTL() != 2*time.Second || validFor != 1900*time.Millisecond {
+	if validFor := lease.GetDeadline().Sub(renewal.SentAt); lease.GetTTL() != 2*time.Second ||
+		validFor != 1900*time.Millisecond {
 		t.Errorf("lease with TTL %v is valid for %v after the send, expected 2s and 1.9s", lease.GetTTL(), validFor)
 	}
 }
@@ -182,7 +191,8 @@ func TestLeaseEnds(t *testing.T) {
 func TestRevokeOfAnEndedLeaseNamesItsGrant(t *testing.T) {
 	const grantID = 7
 	ctx, site, c := startSiteAndClient(t)
-	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		if request.Grant != nil {
 			return &kv.Response{Leases: []kv.Lease{{ID: 1, GrantID: grantID, TTLSeconds: 3600}}}, nil
 		}
@@ -202,7 +212,8 @@ func TestRevokeOfAnEndedLeaseNamesItsGrant(t *testing.T) {
 func TestGrantReplacesALeaseThatExpiredBeforeItsReply(t *testing.T) {
 	ctx, site, c := startSiteAndClient(t)
 	var expiredID atomic.Int64
-	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		response, err := execute()
 		if request.Grant != nil && expiredID.CompareAndSwap(0, int64(response.Leases[0].ID)) {
 			time.Sleep(time.Second)
@@ -220,7 +231,8 @@ func TestGrantReplacesALeaseThatExpiredBeforeItsReply(t *testing.T) {
 func TestRevokeEndsALaterGrantWithoutALease(t *testing.T) {
 	const id = 42
 	for name, test := range map[string]struct{ isReplyLost, isFirstLeaseRenewed bool }{
-		"Do": {}, "unknown outcome": {true, false}, "Do beside a stale Lease": {false, true}, "unknown outcome beside a stale Lease": {true, true},
+		"Do": {}, "unknown outcome": {true, false}, "Do beside a stale Lease": {false, true},
+		"unknown outcome beside a stale Lease": {true, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, site, c := startSiteAndClient(t)
@@ -232,7 +244,8 @@ func TestRevokeEndsALaterGrantWithoutALease(t *testing.T) {
 			site.Execute(&kv.Request{Revoke: &kv.RevokeRequest{ID: id}})
 			grantContext, cancelGrant := context.WithCancel(ctx)
 			defer cancelGrant()
-			site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+			site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request,
+				execute executeFunc) (*kv.Response, error) {
 				response, err := execute()
 				if request.Grant != nil && test.isReplyLost {
 					cancelGrant()
@@ -257,7 +270,9 @@ func TestRevokeEndsALaterGrantWithoutALease(t *testing.T) {
 func TestRevokeAfterUnresolvedGrantsEndsOnlyAnOwnLease(t *testing.T) {
 	const id, grantCount = 42, 20
 	// executedIndex selects the one grant that takes effect.
-	for name, executedIndex := range map[string]int{"none": -1, "oldest remembered": grantCount - 16, "latest": grantCount - 1} {
+	for name, executedIndex := range map[string]int{
+		"none": -1, "oldest remembered": grantCount - 16, "latest": grantCount - 1,
+	} {
 		t.Run(name, func(t *testing.T) {
 			ctx, site, c := startSiteAndClient(t)
 			first, err := c.GrantWithID(ctx, id, time.Hour)
@@ -265,7 +280,8 @@ func TestRevokeAfterUnresolvedGrantsEndsOnlyAnOwnLease(t *testing.T) {
 			_, err = first.Revoke(ctx)
 			testsupport.RequireNoError(t, err)
 			for index := range grantCount {
-				site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request, execute executeFunc) (*kv.Response, error) {
+				site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request,
+					execute executeFunc) (*kv.Response, error) {
 					if index == executedIndex {
 						_, _ = execute()
 					}

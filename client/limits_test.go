@@ -24,7 +24,8 @@ func TestPausedWatchCountsTowardTheLimit(t *testing.T) {
 		watch, err := c.Watch(ctx, kv.SingleKey("other"), client.WatchOptions{StartRevision: 1 << 40})
 		testsupport.RequireNoError(t, err)
 		_, err = watch.Poll()
-		if isRefused := err != nil && kv.ConvertError(err).Code == kv.CodeLimitExceeded; isRefused != (count == kv.MaxWatchesPerClient) {
+		if isRefused := err != nil &&
+			kv.ConvertError(err).Code == kv.CodeLimitExceeded; isRefused != (count == kv.MaxWatchesPerClient) {
 			t.Fatalf("beside %d watches, a new one has the error %v", count, err)
 		}
 	}

@@ -64,7 +64,9 @@ func applyReadOptions(options []ReadOption) readOptions {
 }
 
 // readPage returns up to limit keys and the revision that they were read at.
-func (c *Client) readPage(ctx context.Context, keys kv.KeyRange, limit int64, settings readOptions) (*kv.RangeResponse, kv.Revision, error) {
+func (c *Client) readPage(
+	ctx context.Context, keys kv.KeyRange, limit int64, settings readOptions,
+) (*kv.RangeResponse, kv.Revision, error) {
 	response, err := c.Do(ctx, &kv.Request{
 		Op: kv.Op{Range: &kv.RangeRequest{
 			Keys: keys, Limit: limit, Revision: settings.revision, KeysOnly: settings.keysOnly, SkipCount: true,
@@ -90,7 +92,9 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (*k
 }
 
 // Range returns keys in key order, and the one revision that all were read at.
-func (c *Client) Range(ctx context.Context, keys kv.KeyRange, options ...ReadOption) ([]kv.KeyValue, kv.Revision, error) {
+func (c *Client) Range(
+	ctx context.Context, keys kv.KeyRange, options ...ReadOption,
+) ([]kv.KeyValue, kv.Revision, error) {
 	var all []kv.KeyValue
 	revision, err := c.RangePages(ctx, keys, func(page []kv.KeyValue) error {
 		if all == nil {
@@ -109,11 +113,16 @@ func (c *Client) Range(ctx context.Context, keys kv.KeyRange, options ...ReadOpt
 // RangePages is Range for a result that is too large to hold: it passes each
 // page to visit, and stops at visit's first error. It returns kv.ErrCompacted
 // if the revision is compacted between two pages.
-func (c *Client) RangePages(ctx context.Context, keys kv.KeyRange, visit func(page []kv.KeyValue) error, options ...ReadOption) (kv.Revision, error) {
+func (c *Client) RangePages(
+	ctx context.Context, keys kv.KeyRange, visit func(page []kv.KeyValue) error, options ...ReadOption,
+) (kv.Revision, error) {
 	settings := applyReadOptions(options)
-	// overlapCount counts the visited keys that keys still includes, because the start after a very long key had to be cut.
+	// overlapCount counts the visited keys that keys still includes, because the start after a very long key had to be
+	// cut.
 	var overlapCount int
-	emptyRequest := kv.Request{Group: c.config.Group, Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.KeyRange{End: keys.End}}}}
+	emptyRequest := kv.Request{
+		Group: c.config.Group, Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.KeyRange{End: keys.End}}},
+	}
 	maxStartBytes := kv.MaxRequestBytes - emptyRequest.GetSize()
 	for readCount := int64(0); ; {
 		limit := settings.pageSize
@@ -134,7 +143,9 @@ func (c *Client) RangePages(ctx context.Context, keys kv.KeyRange, visit func(pa
 		unvisited := page.KVs[overlapCount:]
 		start := append(slices.Clip(unvisited[len(unvisited)-1].Key), 0)
 		keys.Key = start[:min(len(start), maxStartBytes)]
-		startIndex, _ := slices.BinarySearchFunc(page.KVs, keys.Key, func(pair kv.KeyValue, key []byte) int { return bytes.Compare(pair.Key, key) })
+		startIndex, _ := slices.BinarySearchFunc(page.KVs, keys.Key, func(pair kv.KeyValue, key []byte) int {
+			return bytes.Compare(pair.Key, key)
+		})
 		overlapCount = len(page.KVs) - startIndex
 		readCount += int64(len(unvisited))
 		if err := visit(unvisited); err != nil {
@@ -160,7 +171,8 @@ func (c *Client) Put(ctx context.Context, key string, value []byte) (kv.Revision
 
 // PutWithLease is Put for a key that is deleted when lease ends.
 func (c *Client) PutWithLease(ctx context.Context, key string, value []byte, lease kv.LeaseID) (kv.Revision, error) {
-	return c.executeForRevision(ctx, &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte(key), Value: value, Lease: lease}}})
+	return c.executeForRevision(ctx,
+		&kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte(key), Value: value, Lease: lease}}})
 }
 
 // Delete deletes keys in one revision.

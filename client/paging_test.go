@@ -23,7 +23,8 @@ func TestRangePagesPastKeysOfTheMaximumSize(t *testing.T) {
 		pairs, _, err := c.Range(ctx, kv.Prefix("/a/"), client.WithPageSize(pageSize))
 		testsupport.RequireNoError(t, err)
 		if !slices.EqualFunc(pairs, keys, func(pair kv.KeyValue, key string) bool { return string(pair.Key) == key }) {
-			t.Errorf("with pages of %d, Range returned %d keys that differ from the %d written", pageSize, len(pairs), len(keys))
+			t.Errorf("with pages of %d, Range returned %d keys that differ from the %d written", pageSize, len(pairs),
+				len(keys))
 		}
 	}
 }

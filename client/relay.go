@@ -7,9 +7,9 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// Relay is for gateways. It executes the request of another client, whose ID, floor, group and group epoch it keeps,
-// so that a write takes effect once however that client repeats it. It retries like Do, but returns kv.ErrFenced,
-// and kv.ErrUnavailable if ctx ends or c is closed.
+// Relay is for gateways. It executes the request of another client, whose ID, minimum revision, group and group epoch
+// it keeps, so that a write takes effect once however that client repeats it. It retries like Do, but returns
+// kv.ErrFenced, and kv.ErrUnavailable if ctx ends or c is closed.
 func (c *Client) Relay(ctx context.Context, request *kv.Request) (*kv.Response, error) {
 	if request.Timeout > 0 {
 		var cancel context.CancelFunc

@@ -22,7 +22,8 @@ const (
 	minRenewalTimeout = 2 * time.Second
 	// Other requests may delay a renewal by this fraction of the shortest TTL.
 	uploadDelayDivisor = 8
-	// unreachedSendClock backdates nothing, but like any send clock it tells the store that the holder renews every third of the TTL.
+	// unreachedSendClock backdates nothing, but like any send clock it tells the store that the holder renews every
+	// third of the TTL.
 	unreachedSendClock = time.Duration(math.MaxInt64)
 )
 
@@ -168,7 +169,8 @@ func (c *Client) renewLeases() {
 	hasTimedOut := err != nil && hasRenewalTimedOut(ctx)
 	cancel()
 	if err == nil && len(response.Leases) != len(ids) {
-		err = kv.NewError(kv.CodeUnavailable, "reply to a renewal of %d leases describes %d", len(ids), len(response.Leases))
+		err = kv.NewError(kv.CodeUnavailable, "reply to a renewal of %d leases describes %d", len(ids),
+			len(response.Leases))
 	}
 	completedAt := time.Now()
 	getResult := func(index int) Renewal {

@@ -27,10 +27,14 @@ func (c *heartbeatConnection) Receive(ctx context.Context) (*kv.Update, error) {
 		return nil, ctx.Err()
 	}
 	c.isOpen = true
-	return &kv.Update{Notice: &kv.Notice{Cluster: "source", Serving: true, Assignment: kv.Assignment{Cluster: "source", Epoch: 1}}}, nil
+	return &kv.Update{
+		Notice: &kv.Notice{Cluster: "source", Serving: true, Assignment: kv.Assignment{Cluster: "source", Epoch: 1}},
+	}, nil
 }
 
-func (c *heartbeatConnection) DoUntil(ctx context.Context, cancelled <-chan struct{}, _ *kv.Request) (*kv.Response, error) {
+func (c *heartbeatConnection) DoUntil(
+	ctx context.Context, cancelled <-chan struct{}, _ *kv.Request,
+) (*kv.Response, error) {
 	if !c.isBlocked.Load() {
 		return &kv.Response{Leases: []kv.Lease{{ID: 1, TTLSeconds: c.ttlSeconds}}}, nil
 	}
@@ -54,7 +58,8 @@ func (*heartbeatConnection) Close()                                         {}
 // startHeartbeatClient must run in a synctest bubble.
 func startHeartbeatClient(t *testing.T, ttlSeconds int64) *Client {
 	c := &Client{
-		config: Config{Clusters: []Cluster{{Endpoints: make([]string, 3)}}}, router: route.New([]int{3}, 1), leases: map[kv.LeaseID]*Lease{},
+		config: Config{Clusters: []Cluster{{Endpoints: make([]string, 3)}}}, router: route.New([]int{3}, 1),
+		leases:  map[kv.LeaseID]*Lease{},
 		watches: map[*Watch]struct{}{}, releaseMonitor: func() {},
 		open: func(context.Context, route.Target, kv.Hello, func()) (connection, error) {
 			return &heartbeatConnection{ttlSeconds: ttlSeconds}, nil
@@ -122,7 +127,9 @@ func TestClientLeavesAOneWayConnectionWithoutALongRequest(t *testing.T) {
 }
 
 func TestEveryLeaseLimitsUploads(t *testing.T) {
-	for ttlSeconds, expectedDelay := range map[int64]time.Duration{3: 375 * time.Millisecond, 9: 1125 * time.Millisecond, 10: 1250 * time.Millisecond, 60: 7500 * time.Millisecond} {
+	for ttlSeconds, expectedDelay := range map[int64]time.Duration{
+		3: 375 * time.Millisecond, 9: 1125 * time.Millisecond, 10: 1250 * time.Millisecond, 60: 7500 * time.Millisecond,
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startHeartbeatClient(t, ttlSeconds)
 			_, err := c.Grant(t.Context(), time.Duration(ttlSeconds)*time.Second)

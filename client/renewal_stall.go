@@ -5,17 +5,19 @@ import (
 	"time"
 )
 
-// renewalOnlyDuration is how long a session that is first used during a renewalStall carries only renewals. It spans several retransmissions.
-// On each new session, a large request would otherwise precede the renewal, and the watches' backlog its reply. See journal/bug-overload-loses-live-lease.md.
+// renewalOnlyDuration is how long a session that is first used during a renewalStall carries only renewals. It spans
+// several retransmissions. On each new session, a large request would otherwise precede the renewal, and the watches'
+// backlog its reply. See journal/bugs/bug-overload-loses-live-lease.md.
 const renewalOnlyDuration = time.Second
 
-// renewalStall lasts from a renewal's timeout until another is answered, or its leases have ended. Meanwhile the client has one call of each
-// kind in progress. On a saturated network, renewals would otherwise wait in the socket behind the whole backlog,
-// again on each new session, and the node's credit cannot prevent that: the requests never reach it. See journal/lease-deferral.md.
+// renewalStall lasts from a renewal's timeout until another is answered, or its leases have ended. Meanwhile the client
+// has one call of each kind in progress. On a saturated network, renewals would otherwise wait in the socket behind the
+// whole backlog, again on each new session, and the node's credit cannot prevent that: the requests never reach it. See
+// journal/lease-deferral.md.
 type renewalStall struct {
-	// turns holds an element for each creditWindow that has a call in progress.
-	turns [windowCount]chan struct{}
-	ended chan struct{}
+	// tokens holds an element for each creditWindow that has a call in progress.
+	tokens [windowCount]chan struct{}
+	ended  chan struct{}
 	// leases holds those whose renewal has timed out. Each is renewed again at once.
 	leases map[*Lease]struct{}
 }
@@ -24,8 +26,8 @@ type renewalStall struct {
 func (c *Client) addStalledLease(l *Lease) {
 	if c.renewalStall == nil {
 		c.renewalStall = &renewalStall{ended: make(chan struct{}), leases: map[*Lease]struct{}{}}
-		for index := range c.renewalStall.turns {
-			c.renewalStall.turns[index] = make(chan struct{}, 1)
+		for index := range c.renewalStall.tokens {
+			c.renewalStall.tokens[index] = make(chan struct{}, 1)
 		}
 	}
 	c.renewalStall.leases[l] = struct{}{}
@@ -33,7 +35,8 @@ func (c *Client) addStalledLease(l *Lease) {
 
 func (c *Client) removeStalledLease(l *Lease) {
 	if stall := c.renewalStall; stall != nil {
-		if delete(stall.leases, l); len(stall.leases) == 0 {
+		delete(stall.leases, l)
+		if len(stall.leases) == 0 {
 			c.endRenewalStall()
 		}
 	}
@@ -47,13 +50,14 @@ func (c *Client) endRenewalStall() {
 	}
 }
 
-// waitForTurn returns once k may make attempts during the client's stall, or the stall or ctx has ended. It releases the mutex meanwhile.
-func (k *call) waitForTurn(ctx context.Context) {
+// waitForToken returns once k may make attempts during the client's stall, or the stall or ctx has ended. It releases
+// the mutex meanwhile.
+func (k *call) waitForToken(ctx context.Context) {
 	stall := k.client.renewalStall
 	k.client.mutex.Unlock()
 	defer k.client.mutex.Lock()
 	select {
-	case stall.turns[k.window] <- struct{}{}:
+	case stall.tokens[k.window] <- struct{}{}:
 		k.stall = stall
 	case <-stall.ended:
 	case <-ctx.Done():
@@ -99,8 +103,8 @@ func (c *Client) waitForStallEnd(ctx context.Context, timeout time.Duration) {
 	}
 }
 
-func (k *call) releaseTurn() {
+func (k *call) releaseToken() {
 	if k.stall != nil {
-		<-k.stall.turns[k.window]
+		<-k.stall.tokens[k.window]
 	}
 }

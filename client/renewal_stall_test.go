@@ -25,7 +25,8 @@ func TestRequestsYieldToARenewalThatHasTimedOut(t *testing.T) {
 			ctx, site, c := startSiteAndClient(t)
 			var hasTimedOut, hasHeldPut atomic.Bool
 			answerRenewals := make(chan struct{})
-			site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+			site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request,
+				execute executeFunc) (*kv.Response, error) {
 				var answer chan struct{}
 				switch {
 				case request.Renew != nil:
@@ -61,7 +62,8 @@ func TestRequestsYieldToARenewalThatHasTimedOut(t *testing.T) {
 
 			shortContext, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
 			defer cancel()
-			if err := putKey(shortContext, "key"); !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, kv.ErrUnknownOutcome) {
+			if err := putKey(shortContext, "key"); !errors.Is(err, context.DeadlineExceeded) ||
+				errors.Is(err, kv.ErrUnknownOutcome) {
 				t.Errorf("a second put returned %v, expected a timeout without an attempt", err)
 			}
 			_, err = c.Do(ctx, &kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey("key")}}})
@@ -79,7 +81,8 @@ func TestStalledRenewalIsAloneOnANewSession(t *testing.T) {
 		node.SetFaults(clienttest.Faults{Unseeded: node != firstNode})
 	}
 	var hasTimedOut atomic.Bool
-	site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(ctx context.Context, _ *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		if request.Renew == nil {
 			return execute()
 		}
@@ -148,7 +151,9 @@ func TestRenewalsLeaveASessionThatOnlyReceives(t *testing.T) {
 
 	isBlocked.Swap(new(atomic.Bool)).Store(true)
 	blockedAt := time.Now()
-	clienttest.WaitUntil(t, "a later renewal is confirmed", func() bool { return confirmedSentAt.Load().After(blockedAt) })
+	clienttest.WaitUntil(t, "a later renewal is confirmed", func() bool {
+		return confirmedSentAt.Load().After(blockedAt)
+	})
 }
 
 func TestClientWithoutALeaseLeavesASessionThatOnlyReceives(t *testing.T) {
@@ -186,9 +191,11 @@ func requireRenewalOnAnotherNode(t *testing.T, announcedDelay time.Duration) {
 	var heldCount atomic.Int64
 	var stuckNode atomic.Pointer[clienttest.Node]
 	var isRenewed atomic.Bool
-	site.SetInterceptor(func(ctx context.Context, node *clienttest.Node, request *kv.Request, execute executeFunc) (*kv.Response, error) {
+	site.SetInterceptor(func(ctx context.Context, node *clienttest.Node, request *kv.Request,
+		execute executeFunc) (*kv.Response, error) {
 		if request.Renew != nil {
-			if stuckNode.CompareAndSwap(nil, node); stuckNode.Load() == node {
+			stuckNode.CompareAndSwap(nil, node)
+			if stuckNode.Load() == node {
 				heldCount.Add(1)
 				<-ctx.Done()
 				return nil, ctx.Err()

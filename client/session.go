@@ -33,7 +33,8 @@ type session struct {
 	connection connection
 	removed    bool
 
-	// rerouted is closed, and replaced, to end the attempts in progress. checkTimer runs while attemptCount is positive.
+	// rerouted is closed, and replaced, to end the attempts in progress. checkTimer runs while attemptCount is
+	// positive.
 	rerouted     chan struct{}
 	attemptCount int
 	checkTimer   *time.Timer
@@ -53,7 +54,7 @@ type session struct {
 	laggingCount int
 	// progress is the cursor of every attachment that has caught up.
 	progress kv.Revision
-	// revision is the highest progress received. It raises the floor only while the session
+	// revision is the highest progress received. It raises the minimum revision only while the session
 	// carries watches, so that an idle session on the primary does not delay reads on a standby.
 	revision kv.Revision
 }
@@ -124,7 +125,7 @@ func (c *Client) reportArrivals(now time.Time, inputLag time.Duration) {
 		if s.connection != nil {
 			dataAt, replyFragmentAt, transferDuration := s.connection.GetArrivals()
 			// One reader can be later than inputLag, such as behind a dialer's own wrapper.
-			if s.attachments != nil && now.Sub(dataAt)-inputLag >= route.SilenceTimeout && s.connection.HasUnreadData() {
+			if s.attachments != nil && now.Sub(dataAt)-inputLag >= route.IdleTimeout && s.connection.HasUnreadData() {
 				dataAt = now
 			}
 			c.router.HandleArrivals(s.id, dataAt, replyFragmentAt, transferDuration)
@@ -157,7 +158,7 @@ func (c *Client) executeAction(action route.Action) {
 		c.removeSession(s)
 	case route.Attach:
 		s.attachments = make(map[kv.WatchID]*attachment, len(c.watches))
-		c.floor = max(c.floor, s.revision)
+		c.minRevision = max(c.minRevision, s.revision)
 		c.holdAttaches(s)
 		c.attachWatches()
 	case route.Detach:
@@ -183,14 +184,20 @@ func (c *Client) executeAction(action route.Action) {
 
 func (c *Client) startSession(action route.Action) {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &session{id: action.Session, cluster: action.Cluster, target: action.Target, gateway: c.findGateway(action.Gateway), cancel: cancel}
+	s := &session{
+		id: action.Session, cluster: action.Cluster, target: action.Target, gateway: c.findGateway(action.Gateway),
+		cancel: cancel,
+	}
 	s.rerouted, s.checkTimer = make(chan struct{}), time.AfterFunc(time.Hour, c.handleStepTimer)
 	s.checkTimer.Stop()
 	s.renewalsRerouted = make(chan struct{})
 	c.sessions = append(c.sessions, s)
-	hello := kv.Hello{Client: c.id, Group: c.config.Group, Unmanaged: c.config.IsForwarder, IdleInterval: route.IdleInterval}
+	hello := kv.Hello{
+		Client: c.id, Group: c.config.Group, Unmanaged: c.config.IsForwarder, IdleInterval: route.IdleInterval,
+	}
 	hello.IsPool = c.config.IsPool
-	if c.config.followsTopology() {
+	// A gateway sends the topology with its state.
+	if c.config.followsTopology() && s.gateway == nil {
 		hello.Topology = c.router.GetTopologyCursor()
 	}
 	c.goroutines.Go(func() { c.runSession(ctx, s, hello) })
@@ -335,7 +342,8 @@ func (c *Client) flushOutbox(s *session) {
 
 // takeMessage removes the next message from the outbox. It returns nil if that is empty.
 func (s *session) takeMessage() *kv.SessionMessage {
-	if (len(s.outbox.Attach) == 0 || s.isHoldingAttaches) && len(s.outbox.Cancel) == 0 && s.outbox.Report == nil && !s.outbox.RequestProgress {
+	if (len(s.outbox.Attach) == 0 || s.isHoldingAttaches) && len(s.outbox.Cancel) == 0 && s.outbox.Report == nil &&
+		!s.outbox.RequestProgress {
 		return nil
 	}
 	message := s.outbox

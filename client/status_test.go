@@ -23,7 +23,7 @@ func (c heldConnection) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func TestStatusIsNotServingWhileEveryNodeIsSilent(t *testing.T) {
+func TestStatusIsNotServingWhileEveryNodeIsUnresponsive(t *testing.T) {
 	t.Parallel()
 	var hold sync.RWMutex
 	config := clienttest.StartSite(t).GetConfig()

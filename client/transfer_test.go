@@ -16,7 +16,7 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// At throttledBytesPerSecond, even one frame takes longer than route.SilenceTimeout.
+// At throttledBytesPerSecond, even one frame takes longer than route.IdleTimeout.
 const throttledBytesPerSecond = 20 << 10
 
 // throttledConnection reads at most throttledBytesPerSecond.
@@ -29,6 +29,7 @@ func (c throttledConnection) Read(buffer []byte) (int, error) {
 }
 
 func TestMessageThatOutlastsTheTimeoutsArrives(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	// The transfer outlasts the longest stall timeout, 6 s.
 	value := strings.Repeat("v", 7*throttledBytesPerSecond)
@@ -76,7 +77,8 @@ func (c slowUploadConnection) Write(buffer []byte) (totalCount int, _ error) {
 	for chunk := range slices.Chunk(buffer, 4<<10) {
 		time.Sleep(time.Duration(len(chunk)) * time.Second / uploadBytesPerSecond)
 		count, err := c.Conn.Write(chunk)
-		if totalCount += count; err != nil {
+		totalCount += count
+		if err != nil {
 			return totalCount, err
 		}
 	}
@@ -84,13 +86,15 @@ func (c slowUploadConnection) Write(buffer []byte) (totalCount int, _ error) {
 }
 
 func TestUploadThatOutlastsTheTimeoutsCompletes(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	config := clienttest.StartSite(t).GetConfig()
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
 		return slowUploadConnection{connection}, err
 	}
-	_, err := clienttest.StartClient(t, config).Put(clienttest.NewContext(t), "key", make([]byte, 7*uploadBytesPerSecond))
+	_, err := clienttest.StartClient(t, config).Put(clienttest.NewContext(t), "key",
+		make([]byte, 7*uploadBytesPerSecond))
 	testsupport.RequireNoError(t, err)
 }
 
@@ -139,7 +143,9 @@ func TestPathBuffersLittleAheadOfARenewal(t *testing.T) {
 		if err != nil {
 			return nil, err
 		}
-		buffered := bufferedConnection{slowUploadConnection{connection}, make(chan []byte, 1024), ctx.Done(), new(atomic.Int64), &hasOverflowed}
+		buffered := bufferedConnection{
+			slowUploadConnection{connection}, make(chan []byte, 1024), ctx.Done(), new(atomic.Int64), &hasOverflowed,
+		}
 		go buffered.forwardChunks()
 		return buffered, nil
 	}

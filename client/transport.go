@@ -24,7 +24,8 @@ type connection interface {
 	// SendPing makes a node that receives it advance GetLastPong, however long its requests take. It does not block.
 	SendPing()
 	GetLastPong() time.Time
-	// LimitUploadDelay bounds the time for which a renewal waits behind other requests in the buffers of the path. It does no I/O.
+	// LimitUploadDelay bounds the time for which a renewal waits behind other requests in the buffers of the path. It
+	// does no I/O.
 	LimitUploadDelay(maxDelay time.Duration)
 	// Done is closed when the connection has ended.
 	Done() <-chan struct{}
@@ -37,20 +38,24 @@ type socketConnection struct {
 
 func (c *socketConnection) HasUnreadData() bool { return socket.HasUnreadData(c.conn) }
 
-// openFunc opens a session on target. It calls onConnect when the host has accepted the connection, before any handshake.
+// openFunc opens a session on target. It calls onConnect when the host has accepted the connection, before any
+// handshake.
 type openFunc func(ctx context.Context, target route.Target, hello kv.Hello, onConnect func()) (connection, error)
 
 // dialNode is the openFunc of direct sessions.
-func (c *Config) dialNode(ctx context.Context, target route.Target, hello kv.Hello, onConnect func()) (connection, error) {
+func (c *Config) dialNode(
+	ctx context.Context, target route.Target, hello kv.Hello, onConnect func(),
+) (connection, error) {
 	format, err := codec.ParseFormat(target.Protocol)
 	if err != nil {
 		return nil, err
 	}
 	var conn net.Conn
-	opened, err := wire.DialSession(ctx, format, target.Address, hello, c.newNodeDialer(target, func(accepted net.Conn) {
-		conn = accepted
-		onConnect()
-	}))
+	opened, err := wire.DialSession(ctx, format, target.Address, hello,
+		c.newNodeDialer(target, func(accepted net.Conn) {
+			conn = accepted
+			onConnect()
+		}))
 	if err != nil {
 		return nil, err
 	}

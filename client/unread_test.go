@@ -56,10 +56,12 @@ func TestUnreadHeartbeatsCauseNoDial(t *testing.T) {
 		defer conn.readGate.Unlock()
 	}
 	clienttest.WaitUntil(t, "a heartbeat is unread", func() bool {
-		return slices.ContainsFunc(listConnections(), func(conn *starvedConnection) bool { return socket.HasUnreadData(conn) })
+		return slices.ContainsFunc(listConnections(), func(conn *starvedConnection) bool {
+			return socket.HasUnreadData(conn)
+		})
 	})
 	expectedCount := len(listConnections())
-	time.Sleep(2 * route.SilenceTimeout)
+	time.Sleep(2 * route.IdleTimeout)
 	if count := len(listConnections()); count != expectedCount {
 		t.Errorf("the client has dialed %d connections, expected %d", count, expectedCount)
 	}

@@ -72,10 +72,12 @@ type Watch struct {
 // for a node only if StartRevision is 0. Next reports a compacted start revision.
 func (c *Client) Watch(ctx context.Context, keys kv.KeyRange, options WatchOptions) (*Watch, error) {
 	if options.StartRevision < 0 || options.BufferBytes < 0 {
-		return nil, kv.NewError(kv.CodeInvalidRequest, "watch has StartRevision %d and BufferBytes %d; neither may be negative",
+		return nil, kv.NewError(kv.CodeInvalidRequest,
+			"watch has StartRevision %d and BufferBytes %d; neither may be negative",
 			options.StartRevision, options.BufferBytes)
 	}
-	if err := (&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: keys}}}).Validate(); err != nil && !c.isStockWatch(keys) {
+	if err := (&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: keys}}}).Validate(); err != nil &&
+		!c.isStockWatch(keys) {
 		return nil, err
 	}
 	if options.BufferBytes == 0 {
@@ -89,7 +91,10 @@ func (c *Client) Watch(ctx context.Context, keys kv.KeyRange, options WatchOptio
 		options.StartRevision = revision + 1
 	}
 	keys = kv.KeyRange{Key: bytes.Clone(keys.Key), End: bytes.Clone(keys.End)}
-	w := &Watch{client: c, keys: keys, options: options, cursor: options.StartRevision - 1, accepted: options.Resume, gapEnd: options.GapEnd}
+	w := &Watch{
+		client: c, keys: keys, options: options, cursor: options.StartRevision - 1, accepted: options.Resume,
+		gapEnd: options.GapEnd,
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.closed {
@@ -97,7 +102,8 @@ func (c *Client) Watch(ctx context.Context, keys kv.KeyRange, options WatchOptio
 	}
 	// A node does not count a paused watch, so it would accept this one and end that one when it resumes.
 	if len(c.watches) >= kv.MaxWatchesPerClient && !c.config.IsPool {
-		w.err = kv.NewError(kv.CodeLimitExceeded, "client has %d watches; the limit is %d", len(c.watches), kv.MaxWatchesPerClient)
+		w.err = kv.NewError(kv.CodeLimitExceeded, "client has %d watches; the limit is %d", len(c.watches),
+			kv.MaxWatchesPerClient)
 		c.goroutines.Go(func() { notifyWatches([]*Watch{w}) })
 		return w, nil
 	}
@@ -106,7 +112,8 @@ func (c *Client) Watch(ctx context.Context, keys kv.KeyRange, options WatchOptio
 	return w, nil
 }
 
-// isStockWatch reports whether c is a gateway's, and a v1 node would accept keys from an etcd client: only the gRPC message bounds them.
+// isStockWatch reports whether c is a gateway's, and a v1 node would accept keys from an etcd client: only the gRPC
+// message bounds them.
 func (c *Client) isStockWatch(keys kv.KeyRange) bool {
 	const maxMessageBytes = 2 << 20
 	return c.config.IsPool && len(keys.Key) > 0 && len(keys.Key)+len(keys.End) <= maxMessageBytes
@@ -147,7 +154,8 @@ func (w *Watch) Poll() ([]kv.Event, error) {
 	return batch.Events, err
 }
 
-// PollBatch is Poll, but also returns the WatchOptions.GapEnd for a later watch that starts at or after one of the events.
+// PollBatch is Poll, but also returns the WatchOptions.GapEnd for a later watch that starts at or after one of the
+// events.
 func (w *Watch) PollBatch() (batch kv.WatchEvents, err error) {
 	w.client.mutex.Lock()
 	defer w.client.mutex.Unlock()

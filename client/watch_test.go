@@ -94,7 +94,9 @@ func TestMoveAttachesOnceAndKeepsTheOldSessionUntilCaughtUp(t *testing.T) {
 	site.SetFaults(clienttest.Target, clienttest.Faults{Lagging: true})
 	assignedAt := time.Now()
 	site.Assign(clienttest.Target)
-	clienttest.WaitUntil(t, "the target has the watches", func() bool { return site.GetCounts(clienttest.Target).Watches == 10 })
+	clienttest.WaitUntil(t, "the target has the watches", func() bool {
+		return site.GetCounts(clienttest.Target).Watches == 10
+	})
 	revision := site.Put("key", "during the move")
 	requireRevisions(ctx, t, watch, revision, revision)
 	if status := c.GetStatus(); status.Cluster != "source" {
@@ -107,9 +109,9 @@ func TestMoveAttachesOnceAndKeepsTheOldSessionUntilCaughtUp(t *testing.T) {
 	})
 	revision = site.Put("key", "after the move")
 	requireRevisions(ctx, t, watch, revision, revision)
-	// If the process is paused for SilenceTimeout, the client rightly attaches on another node.
+	// If the process is paused for IdleTimeout, the client rightly attaches on another node.
 	counts := site.GetCounts(clienttest.Target)
-	if maxCount := 1 + int(time.Since(assignedAt)/route.SilenceTimeout); counts.AttachMessages > maxCount {
+	if maxCount := 1 + int(time.Since(assignedAt)/route.IdleTimeout); counts.AttachMessages > maxCount {
 		t.Errorf("target has %+v, expected at most %d attach messages", counts, maxCount)
 	}
 }
@@ -141,7 +143,9 @@ func TestSlowConsumerIsDetachedAndResumes(t *testing.T) {
 				last = site.Put("key", strings.Repeat("x", 1000))
 				requireRevisions(ctx, t, fast, last, last)
 			}
-			clienttest.WaitUntil(t, "the slow watch is detached", func() bool { return site.GetCounts(clienttest.Source).Watches == 1 })
+			clienttest.WaitUntil(t, "the slow watch is detached", func() bool {
+				return site.GetCounts(clienttest.Source).Watches == 1
+			})
 			testsupport.RequireNoError(t, c.Compact(ctx, last))
 			if isTrimmed {
 				site.TrimHistory()
@@ -165,7 +169,8 @@ func TestWatchFromACompactedRevisionFails(t *testing.T) {
 	testsupport.RequireNoError(t, c.Compact(ctx, site.Put("key", "2")))
 	watch, err := c.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{StartRevision: first})
 	testsupport.RequireNoError(t, err)
-	if events, err := watch.Next(ctx); !errors.Is(err, kv.ErrCompacted) || kv.ConvertError(err).CompactRevision != first+1 {
+	if events, err := watch.Next(ctx); !errors.Is(err, kv.ErrCompacted) ||
+		kv.ConvertError(err).CompactRevision != first+1 {
 		t.Errorf("Next returned %v, %v; expected ErrCompacted with revision %d", events, err, first+1)
 	}
 }
@@ -180,7 +185,8 @@ func TestOnReadyReportsEventsAndTheEnd(t *testing.T) {
 	}
 	revision := site.Put("key", "value")
 	if events, err := (<-ready).Poll(); err != nil || len(events) != 1 || c.GetFloor() != revision {
-		t.Errorf("Poll returned %v, %v with floor %d; expected one event and floor %d", events, err, c.GetFloor(), revision)
+		t.Errorf("Poll returned %v, %v with minimum revision %d; expected one event and minimum revision %d", events,
+			err, c.GetFloor(), revision)
 	}
 	c.Close()
 	if _, err := (<-ready).Poll(); !errors.Is(err, client.ErrClosed) {

@@ -10,7 +10,7 @@ Unless stated, runs are on 4 or 8 cores of a shared virtual machine whose load a
 
 ## Design
 
-Each node compares its mean write latency with its own baseline, and reports both. `internal/headroom` turns that into a share; the [manual](../docs/background-work.md) has the rules.
+Each node compares its mean write latency with its own baseline, and reports both. `internal/headroom` turns that into a share; the [manual](../docs/flow-control.md#background-work) has the rules.
 The meter is in the node, so bridges stay stateless and a new orchestrator leader needs no history. A queue's latency doubles when half of its spare capacity is gone, hence the limit of twice the baseline.
 
 A bridge also reads each chunk once for all the nodes that it serves, so the primary sends the image twice and not five times.

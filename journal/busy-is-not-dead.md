@@ -12,7 +12,7 @@ Between the clusters, every timeout was fixed.
 ## Design
 
 One measurement feeds all of them: by how much a node's status replies have recently been late, beyond its shortest round trip. It rises at once and halves in a second.
-The polls exist anyway, and they share the node's CPU and network. The manual has the rules for [peers](../docs/background-work.md#choosing-a-peer) and for [recovery](../docs/runbook.md#failures).
+The polls exist anyway, and they share the node's CPU and network. The manual has the rules for [peers](../docs/flow-control.md#slow-nodes) and for [recovery](recovery-rules.md#timeouts-of-a-stalled-site).
 
 - A new preference sends nothing again. Calls are aborted only at a peer that has failed while another answers.
 - A bridge makes one attempt of a relayed call. Its sender retries after one `Confirm`, which all waiting requests share.

@@ -19,7 +19,7 @@ It was not traced, and three runs cannot show whether the fixes make it more lik
 
 ## The fault matrix
 
-[The run of `66412d4`](../docs/guarantees.md#one-faulty-process) missed a time limit in these cases: `all-processes-killed`, `fault-points`, `herd-unpaced`, `matrix-001`, `matrix-003`, `matrix-009`, `matrix-012`, `matrix-013`, `matrix-016`, `matrix-019`, `matrix-022`, `matrix-024`, `matrix-027`, `matrix-028`, `matrix-029`, `matrix-030`, `matrix-031`, `matrix-032`, `matrix-033`, `matrix-034`, `matrix-042`, `matrix-043`, `matrix-044`, `matrix-045`, `matrix-046`, `matrix-047`, `matrix-048`, `matrix-050`, `matrix-054`, `matrix-072`, `matrix-086`, `matrix-096`, `matrix-103`, `matrix-113`, `mirror-lag`, `retention-limit`, `split-ownership`.
+[The run of `66412d4`](feature-measurements.md#one-faulty-process) missed a time limit in these cases: `all-processes-killed`, `fault-points`, `herd-unpaced`, `matrix-001`, `matrix-003`, `matrix-009`, `matrix-012`, `matrix-013`, `matrix-016`, `matrix-019`, `matrix-022`, `matrix-024`, `matrix-027`, `matrix-028`, `matrix-029`, `matrix-030`, `matrix-031`, `matrix-032`, `matrix-033`, `matrix-034`, `matrix-042`, `matrix-043`, `matrix-044`, `matrix-045`, `matrix-046`, `matrix-047`, `matrix-048`, `matrix-050`, `matrix-054`, `matrix-072`, `matrix-086`, `matrix-096`, `matrix-103`, `matrix-113`, `mirror-lag`, `retention-limit`, `split-ownership`.
 An earlier start was stopped after five cases, two of them failed, because another test suite still used its cores.
 
-Two of the failed cases then ran with [too little CPU, on three builds](bug-cpu-shortage-prolongs-waits.md).
+Two of the failed cases then ran with [too little CPU, on three builds](bugs/bug-cpu-shortage-prolongs-waits.md).

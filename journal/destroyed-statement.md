@@ -10,7 +10,7 @@ and nothing checked that the operator had read it. The simulation found a third 
 | Option | Verdict |
 |---|---|
 | Never detach, so that only the source can decide | No second primary, but losing the source after a promote becomes an outage. It costs 0.9 s today. |
-| More witnesses and waits | [Tried](bug-override-second-primary.md). Each narrows the case, and none covers a clean partition. |
+| More witnesses and waits | [Tried](bugs/bug-override-second-primary.md). Each narrows the case, and none covers a clean partition. |
 | Always require `--destroyed` | It would be false whenever the other cluster answers, and operators would learn to type it. |
 | Fence the other cluster if it answers, and require the statement otherwise | Built. |
 
@@ -35,7 +35,7 @@ Its disks and messages equal those of a never-migrated cluster after a power los
 Storing the gateways' addresses in the source does not help, since the snapshot predates them.
 
 **The target is destroyed while the source is detached.** The watermark now proves the loss, the source does not take over by itself, and the override ends every lease. The writes are gone all the same.
-Logging them in the orchestrator would put 8,000 writes/s and their values through a group that all sites share, and would fail in the same way when that is unreachable too. See [the earlier options](bug-detached-target-loses-writes.md).
+Logging them in the orchestrator would put 8,000 writes/s and their values through a group that all sites share, and would fail in the same way when that is unreachable too. See [the earlier options](bugs/bug-detached-target-loses-writes.md).
 
 **The bridges lose the source while a client lists only the source.** Forwarding does not help, because the gateways run in the bridges. Relaying through the orchestrator, which reaches both clusters, would keep both sides served,
 and is a third bridge on a machine that is not sized for one; an operator can already add a real one. Choosing the side with more clients only moves the loss. Serving both sides needs two primaries.

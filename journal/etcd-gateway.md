@@ -61,7 +61,7 @@ the anchors, a paused holder could renew it.
 The retire waits for TTLs of up to 60 s, and revokes the others after a tombstone: an anchor with TTL 0, which the grant's own anchor cannot replace.
 The first version decided by the remaining TTL. The simulation showed that a long lease becomes a short one during the wait for another, so the wait had no bound.
 
-We believed that nothing can fence a grant from before the retire, and let the simulation drop those. [Raft's term can](bug-late-grant-revives-lease.md), and it fences the revocations too.
+We believed that nothing can fence a grant from before the retire, and let the simulation drop those. [Raft's term can](bugs/bug-late-grant-revives-lease.md), and it fences the revocations too.
 
 ## Space quota
 

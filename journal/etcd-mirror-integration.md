@@ -40,9 +40,9 @@ the abandoned cluster. The 720 seeds have 637 forced rollbacks and 276 destroyed
 (26 s before).
 That was still 0.9 forced rollbacks and 0.38 destroyed clusters a seed, against the prototype's 2.1 and 0.6, because a real promote takes seconds.
 The first 20 s are unchanged. Faults now go on until the fourth forced rollback or 70 s, which gives 2.8 and 0.84 over 2,880 seeds, and the test fails below the prototype's rates.
-A fifth of its time had gone into formatting equal plans. The longer runs found [a silent erasure](bug-bypassing-write-erased-by-restore.md#a-delayed-discard).
+A fifth of its time had gone into formatting equal plans. The longer runs found [a silent erasure](bugs/bug-bypassing-write-erased-by-restore.md#a-delayed-discard).
 The prototype's takeover by the target has no counterpart: no command sends it, and the protocol refuses it.
-Three mutations had been allowed a second kind of violation, because an earlier seed showed that one first. `-violation` now skips such seeds, so each has its first list again.
+Three mutations had been allowed a second kind of violation, because an earlier seed showed that one first. `-violation` then skipped such seeds, which let any one of 720 satisfy a mutation. Requiring the first failing seed to show the named kind failed four of 51 mutations, and after an unrelated change three. It must now be among the first ten failing seeds.
 The adapter's polls of single members, its scan and its inspection are not simulated. Tests with real members cover the last two.
 
 ## Failures and wrong guesses
@@ -109,3 +109,18 @@ Every run passed its invariants and limits, failed no request and lost no lease.
 |---|---|
 | 3.4.23 | 202, 202, 231 |
 | 3.5.36 | 186, 220, 304 |
+
+## On three cores, with the freeze and the lease records
+
+`stock-etcd-writes.yaml --tls` takes 2.8 of these cores, at a load average of about 85 on the machine. Stolen time stayed
+under 0.6%. Every run kept the invariants, failed no write and lost no lease.
+
+| Source and target | Longest write, ms |
+|---|---|
+| 3.5 to 3.7 | 661, 640 |
+| 3.4 to 3.7 | 1,370, **5,354**; 377 at scale 0.5 |
+| 3.5 to v2 | **8,986**; then **4,989** and 1,294, alternating with the earlier build's 877 and 1,645 |
+
+In the alternating runs each role took the same CPU within 0.03 cores. Two pairs do not exclude a regression.
+`stock-etcd-kills.yaml` met its limits into v2 (388 failed writes), and into 3.7 once (1,180) and at scale 0.5 (372,
+with 3.1% stolen). Another run into 3.7 fell behind in its seed, waited **35 s** and failed **7,164** writes.

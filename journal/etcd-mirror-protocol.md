@@ -17,6 +17,7 @@ would forbid keys such as a big-endian 0.
 | epoch | number, primary, mode, tenure, link, the snapshot's revision | yes |
 | cursor | link, last replayed revision or 0, closed | no |
 | one anchor for each lease, attached to it | the TTL | yes |
+| [one record](etcd-lease-records.md) for each lease id that no gateway has chosen | the last requested TTL | yes |
 
 ## Rules
 
@@ -34,7 +35,7 @@ A later async epoch of the same tenure releases it too. Another tenure abandons 
 
 **Leases.** A lease exists for clients exactly while its anchor does. A grant is etcd's grant, a fenced put of the anchor, and a renewal. A put with a lease is nested in a
 comparison of the anchor. A renewal is answered from the anchor, and in sync mode goes to both clusters. Bridges renew the anchored leases of whichever cluster is not the primary,
-and do not revoke there: a lease without an anchor has no keys, and expires without a revision. [Raft's term](bug-late-grant-revives-lease.md) fences their grants before a retire drops the anchors.
+and do not revoke there: a lease without an anchor has no keys, and expires without a revision. [Raft's term](bugs/bug-late-grant-revives-lease.md) fences their grants before a retire drops the anchors.
 
 **Compaction.** A gateway holds it until the standby's cursor has passed it, and then compacts both clusters.
 
@@ -55,7 +56,7 @@ A promote is sync, drain, handover. A rollback is drain, handover, detach. A for
 ## Why it is safe
 
 While the standby is ready, both clusters hold every released revision, and every lease until the deadline that its holder was told. A takeover deletes the cursor on which the other cluster's
-releases depend, so at most one of them releases. A handover is sync to sync, so either may take over during it. The only pair that could make two primaries is a detach and a takeover, and the log admits one of them. [A ballot](bug-lost-decision-between-etcd-clusters.md) fences what a log has lost.
+releases depend, so at most one of them releases. A handover is sync to sync, so either may take over during it. The only pair that could make two primaries is a detach and a takeover, and the log admits one of them. [A ballot](bugs/bug-lost-decision-between-etcd-clusters.md) fences what a log has lost.
 
 The bridges' renewals, the drain and the renewal before the seal serve liveness only. Without them a standby gets a stray revision, which costs a seed.
 

@@ -13,7 +13,7 @@ fails its guard. One lagging watch also reads too slowly: etcd sends it 1,000 re
 | One `MsgProp` with a batch, posted to a member's `/raft` | the batch's | a peer certificate, and an interface that etcd does not promise |
 | Public API, pipelined | by luck | An earlier experiment reached 129 to 1,661 revisions/s, depending on the spacing. Not built. |
 
-The first two were built, and the first was removed because [its grants cannot be fenced](bug-late-grant-revives-lease.md). Proposals are for any real load. They skip etcd's backpressure, so the window is 1 MiB, and the cursor is the only acknowledgement.
+The first two were built, and the first was removed because [its grants cannot be fenced](bugs/bug-late-grant-revives-lease.md). Proposals are for any real load. They skip etcd's backpressure, so the window is 1 MiB, and the cursor is the only acknowledgement.
 The reader opens up to 16 watches, 1,000 revisions apart, so that one round serves them all. Its gain alone was not measured.
 
 ## Figures

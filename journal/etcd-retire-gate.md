@@ -85,7 +85,7 @@ always affected, and it is **still refused**, in all three runs since. No wait h
 | Also pair by the true time of the redial | A drained source-only client would pair with any gateway-only one that started within 2 s of the drain. It would not repair the case above either. |
 | Compare only counts on a host with churn | That is the fault with which this entry begins. |
 
-[A later entry](bug-retire-refused-under-churn.md) pairs most such hosts. The refusal is the safe error, and `--abandon-etcd-hosts` overrides it. A gate that alternates between passing and failing for ever neither ends the step nor completes it, as before.
+[A later entry](bugs/bug-retire-refused-under-churn.md) pairs most such hosts. The refusal is the safe error, and `--abandon-etcd-hosts` overrides it. A gate that alternates between passing and failing for ever neither ends the step nor completes it, as before.
 
 ## Left open
 

@@ -40,7 +40,7 @@ replays, renewals and transactions. The seed is the existing import. v2 stays a 
 
 ## Late grants and revocations
 
-A grant cannot be inside the guarded transaction, so a paused bridge can [revive an ended lease](bug-late-grant-revives-lease.md) after the retire. etcd fences that by its term.
+A grant cannot be inside the guarded transaction, so a paused bridge can [revive an ended lease](bugs/bug-late-grant-revives-lease.md) after the retire. etcd fences that by its term.
 On v2 each grant's request id is derived from the link and the revision, so all bridges share it and deduplication executes it at most once. A grant travels in the same command as its anchor,
 because a lease that expired between the two could not be granted again. A revocation names the `GrantID` that it read before it saw the tombstone.
 
@@ -70,7 +70,7 @@ On eight cores that scenario failed 114 to 118 writes into v2, and 635 into etcd
 
 ## Figures
 
-[The manual](../docs/etcd-to-v2.md#figures) has the runs on eight cores. The first ones were on three cores of a busy machine, where the thirteen servers and the generator saturate the CPU, and others' work stalled
+[The manual](feature-measurements.md#etcd-to-v2) has the runs on eight cores. The first ones were on three cores of a busy machine, where the thirteen servers and the generator saturate the CPU, and others' work stalled
 the disk for up to 280 ms. `stock-etcd-writes.yaml --tls`, with the targets alternating:
 
 | Source to target | Longest write, ms | Stolen CPU |

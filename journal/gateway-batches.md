@@ -45,6 +45,11 @@ One with up to 256 sessions is not paced, so a lone client of a quiet site waits
 In the planned load without a migration, at scale 0.15 with TLS, on four saturated cores, the five source nodes had 52,000 packets a second directly and 7,600 through one gateway (one pair).
 At scale 0.08 they had 45,500 and 41,500 against 28,700 and 22,900: Raft's rounds, whose rate does not follow the load, are then most of the rest.
 
+### With many gateways
+
+Behind 32 gateways a link had about 700 messages a second each way, so an interval of 1 ms merged almost none. The links made 35,000 of a node's 42,000 packets a second, where its network carries about 50,000.
+The interval is now 125 µs for each gateway, and at least 1 ms, so a node starts at most 8,000 writes a second and receives as many. Sites with up to eight gateways are unchanged. [The second series](wide-load-second-series.md) has the result.
+
 ## Ticks
 
 A connection's timer ticked a sixth of its sessions every 500 ms, and their updates then preceded the requests in the workers' queue. It now ticks a sixtieth every 50 ms.

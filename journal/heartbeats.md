@@ -29,7 +29,7 @@ load fell only from about 25 to 24 cores, in single runs with other work present
 
 ## What went wrong
 
-A transport that sends its own heartbeats hides a store that has hung behind it. `TestRequestsSurviveSilence` caught this: its client waited
+A transport that sends its own heartbeats hides a store that has hung behind it. `TestRequestsSurviveIdleTime` caught this: its client waited
 20 s on a paused backend. A client's probe now stops the heartbeats until the store itself has answered.
 
 ## A shorter tick

@@ -1,7 +1,7 @@
 # The keyspace can be pinned, and must be to be safe
 
 **Problem.** A source is erased and initialized again with `init --endpoints`. Running clients refuse it. A client that starts while the target is unreachable adopts it, with revisions and
-fencing tokens that start at 1 ([history](bug-distant-target-is-ignored.md)).
+fencing tokens that start at 1 ([history](bugs/bug-distant-target-is-ignored.md)).
 
 **Decision.** `Config.Keyspace`, the plan's `keyspace` and `--keyspace` name the id. `init` and `status` print it, and the manual's examples have it. With a pinned plan, `init` refuses to
 create another. A pinned client that meets one foreign cluster uses the other, where an unpinned one must fail because it cannot choose. It still compares both clusters, because a source that was

@@ -56,7 +56,7 @@ A server that is descheduled for the whole margin still loses that race, which m
 | A gRPC proxy with a shorter timeout can make clientv3 repeat a write. | `unaryClientInterceptor` | The copy has no identity, as with etcd. It is documented. | read |
 | A watch from revision 0 whose connection breaks before any response resumes one revision early. | `serveSubstream` | It is the same with etcd, and documented. A drain sends a progress response first. | read |
 | clientv3 repeats `LeaseGrant` and `LeaseRevoke`. | `retry.go` | An extra lease expires; a second revocation reports that the lease is gone. | read |
-| A damaged meta page silently undoes bbolt's last commit. | `DB.mmap` | The node has an old disk or a gap before its log, and recovers from either. | [fixed later](bug-damaged-log-counts-as-intact.md): `TestDamagedMetaPageIsCorruption` |
+| A damaged meta page silently undoes bbolt's last commit. | `DB.mmap` | The node has an old disk or a gap before its log, and recovers from either. | [fixed later](bugs/bug-damaged-log-counts-as-intact.md): `TestDamagedMetaPageIsCorruption` |
 | After a failed sync of its meta page, bbolt reuses pages that the durable one names. | `Tx.rollback` | A crash then can damage chunks, which their checksums expose. | read |
 | bbolt can be corrupted by ext4's fast commit before Linux 5.10.94 and 5.15.27. | README, "Known Issues" | The same checksums. | read |
 | An append rewrites the sector that holds the end of the previous record. | nowhere; it depends on the device | A device that damages those bytes at a power loss leaves an old or corrupt disk. | read |

@@ -3,7 +3,7 @@
 **Problem.** After an unknown outcome the library must delete the key that it may have written, or that key blocks the lock for as long as the lease is renewed.
 It decided from a read: the key's value, its create revision against the client's floor, a table of the last 16,384 to 32,768 revisions that the lease had
 written, and a check that the lease was still its own. A stock candidate with the same lease and value passed all four, and lost its key
-([history](bug-lock-deletes-foreign-key.md)). The test saw token 4 lead where the stock candidate's was 2.
+([history](bugs/bug-lock-deletes-foreign-key.md)). The test saw token 4 lead where the stock candidate's was 2.
 
 | Option | Result |
 |---|---|

@@ -123,7 +123,7 @@ An event is still encoded once for each watch; what sharing would gain was not m
 The misses above were mostly the shared machine's. On 32 idle cores at `33b7114`, five shapes met their limits in all three runs; `docs/performance.md` has the figures.
 Alternated with the build before `overload.md`, `lease-churn` had a longest write of 57, 47 and 56 ms against 151, 62 and 87 ms.
 
-The figures for these shapes and for the comparison with etcd in [performance.md](../docs/performance.md#other-shapes) were measured at `100d027`.
+The figures for these shapes and for the comparison with etcd in [performance.md](earlier-figures.md#other-shapes) were measured at `100d027`.
 
 ## Both kinds of client
 
@@ -143,3 +143,21 @@ write, 25 ms for each group's p99, and 1,000 ms in a fault window. A run with ov
 
 No other invariant broke. The lost leases led to a [change of the drain](stock-overload.md#short-ttls-in-the-drain), `b6514ea`. With it, three shapes with short TTLs ran again through stock clients and lost none:
 `lease-churn` 1,163 and 658 ms (0.8% stolen, `retire` [still refused](etcd-retire-gate.md#client-churn)), `link-delay` 1,928 ms (0.4%), and `large-values` 66 and 41 ms (0.4%). The stock clients' misses were not investigated.
+
+## Two shapes written after the tuning
+
+Both were written before their first run and not changed after it. Their limits are the promised 2 s. They ran at `ec7020b2` on seven cores, with seeds 1 to 3 and at most 0.4% stolen.
+Library clients ran at scale 1 and stock clients at 0.5, which each took 4.6 to 5.8 cores; no larger scale was tried. Every run kept its invariants and leases, and had no election. Times are in ms.
+
+| Shape | Client | Longest write | Longest read | Staleness | Passed |
+|---|---|---|---|---|---|
+| `shape-hot-documents.yaml` | library | 840, 530, 452 | 855, 548, 576 | 717, 594, 438 | 3 |
+| | stock | 444, 391, 149 | 707, 924, 179 | 474, 1,102, 118 | 3 |
+| `shape-short-lived-mesh.yaml` | library | 752, 1,510, 1,168 | 948, 1,605, 1,041 | 1,006, **2,158**, 1,351 | 2 |
+| | stock | **2,229, 2,296, 2,089** | **6,124, 3,826, 7,438** | **4,432**, 1,196, **2,839** | 0 |
+
+The mesh is handled badly in two ways, and neither was fixed.
+
+- **The move never ended with stock clients.** In the run that I read, it began before the first lease had expired, so the gate's baseline was 0 expiries a second. The normal 150 then paused it again and again, until the step's 30 s had passed.
+  A site that has run for longer than a TTL has a true baseline.
+- **Ranges of the largest services took 4 to 7 s**, and writes just over 2 s, although the generator was at most 0.5 s late. Each new worker lists such a range too. The cause was not traced.

@@ -46,7 +46,7 @@ With the steeper share that copies have now, it is under 100 ms for a third fewe
 **Admission also hid it from the load meter.** One node at a fifth of its speed had timers 1 ms late, so it asked no client to leave. Their wait reached 11 s in 12 s while the other nodes had room.
 With the queueing delay in the meter, it peaked at 2.5 s and returned to 13 ms.
 
-**The onset of an even overload could look like one slow node** ([since fixed](bug-overload-onset-moves-clients.md)). Seeds 1 to 6 of the two CPU overloads pass. In seed 7, 7 to 15 of 600 clients move in the first seconds, which the tests forbid;
+**The onset of an even overload could look like one slow node** ([since fixed](bugs/bug-overload-onset-moves-clients.md)). Seeds 1 to 6 of the two CPU overloads pass. In seed 7, 7 to 15 of 600 clients move in the first seconds, which the tests forbid;
 without the queueing delay in the meter none does. Throughput and waits are unaffected. The other scenarios pass 15 seeds.
 
 **Open: handshakes bypass admission.** 3,000 clients that start within 2 s, when their handshakes need all of the CPU, dial 13,000 times, and commits take up to 7 s. A node completes the handshakes of dials that have timed out.

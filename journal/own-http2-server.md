@@ -4,7 +4,7 @@
 
 Three things led to the same place.
 
-1. A new keepalive stream [waited behind its client's backlog](bug-stock-keepalive-behind-backlog.md), because the only way to keep grpc-go from starting a goroutine for
+1. A new keepalive stream [waited behind its client's backlog](bugs/bug-stock-keepalive-behind-backlog.md), because the only way to keep grpc-go from starting a goroutine for
    every call was to lower the stream limit. [Shedding calls](stock-call-shedding.md) had lost more leases.
 2. etcd's JSON API had to share the port, over HTTP/1.1 and HTTP/2, and the memory budget.
 3. We already parsed every frame beside grpc-go, rewrote its output, read a private field by reflection, and built a `grpc.Server` for each connection, in order to send GOAWAY.
@@ -37,7 +37,7 @@ groups waited 1.0 s, and the greedy group 2.6 s just after the overload. The old
 
 ## What it costs
 
-- We own flow control and GOAWAY. The tests cover both with single frames, and the clients in Go, Node.js and Python and an HTTP/2 proxy run against it. h2spec later found [missing checks](bug-malformed-http2-requests.md).
+- We own flow control and GOAWAY. The tests cover both with single frames, and the clients in Go, Node.js and Python and an HTTP/2 proxy run against it. h2spec later found [missing checks](bugs/bug-malformed-http2-requests.md).
 - A backlog now takes server memory, so past 128 MiB a connection's further calls are refused, where they used to wait in the client.
 - A client that stalls inside 1,024 requests holds the shared slots, and leaves each other lane its 4 until the budget evicts it.
 - Handlers cannot send metadata. None of etcd's does.

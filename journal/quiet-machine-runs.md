@@ -37,7 +37,7 @@ A run with `--scale 1.875`, which also multiplies the clients and the watches, w
 
 ## Beside etcd
 
-`BenchmarkWrites` as in [the manual](../docs/performance.md#against-etcd), with under 0.1% stolen.
+`BenchmarkWrites` as in [the manual](earlier-figures.md#against-etcd), with under 0.1% stolen.
 
 | Highest rate: v2; etcd | Ratio | Cores at 8,000 writes/s | p99 at that rate |
 |---|---|---|---|

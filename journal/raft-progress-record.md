@@ -71,7 +71,20 @@ The code did not get smaller.
 
 Five rules became one table, which also covers packet loss and a lagging applier. The failure detector for silence stays apart, because the replica's model runs it. So does the leader's `LagIndex`, which v0.2.0 needs.
 
-**Costs.** A leader sends 320 kbit/s of padding to four followers at an MTU of 1,500. If every node has the wrong MTU, that padding also blocks small writes. A slow link behind a proxy is no longer detected.
+**Costs.** A leader sends 320 kbit/s of padding to four followers at an MTU of 1,500. If every node has the wrong MTU, that padding also blocks small writes.
+
+## A slow link behind a proxy
+
+A TCP proxy acknowledges what it has not delivered, so the kernel's view missed a slow leader that v0.2.0 had replaced. `TestLeaderBehindASlowProxyStepsDown` showed it: the leader stayed for the test's 30 s.
+
+| Option | Verdict |
+|---|---|
+| v0.2.0's rule, an entry that stays uncommitted | Not built. It takes over 1 s, needs its own exceptions for slow followers, and misses a follower's link. |
+| The receiver reports the bytes that it has read | Not built. A starved receiver reports late, and its link would look slow. |
+| **Each control keepalive announces the bytes written to the data connection, and the receiver times their arrival** | Kept. The sender counts only what it has written, and the receiver excuses itself while its socket has unread data, so a lack of CPU at either end counts for nothing. |
+
+It feeds the same bucket as the acknowledgements, and adds no constant. The test's leader now steps down 0.6 to 0.8 s after the test's start. The three tests of load alone still had one term each.
+A proxy that queues both connections together, and a peer of v0.2.0, show no such gap; only the timeout covers those.
 
 ## A node that returns
 

@@ -1,7 +1,7 @@
 # An acquisition is a value of its own
 
 **Problem.** Goroutines share an `Election`. One's `Proclaim` fails, another's `Campaign` wins, and the first one's `Resign` ends that leadership
-([history](bug-campaign-after-loss-blocks.md)). `Resign` has no argument that names a leadership.
+([history](bugs/bug-campaign-after-loss-blocks.md)). `Resign` has no argument that names a leadership.
 
 The manual of v0.2.0 specifies the same three calls for one goroutine: the `Campaign` resigns first, and a later `Resign` ends the new leadership.
 

@@ -32,3 +32,20 @@ A client tries its preferred gateway every 10 to 30 s, so a gateway that stays s
 
 When the topology dropped the source, each gateway sent each client the end of its idle session at once: 6,000 to 11,000 retransmissions in that second on every gateway, and the 7.3 s above. That frame now goes with
 the next message or heartbeat, unless the session has a request in progress. In the next three runs the retire's longest writes were 360, 453 and 792 ms.
+
+## A congested gateway
+
+In [the second series](wide-load-second-series.md#a-degraded-gateway), a gateway with 15 of the 40 Mbit/s that it needed held writes for 3.8 s, where one that lost all its packets held them for 0.9 s.
+By the code, the tail is the clients that keep receiving something: each frame restarts their timeouts, each late reply lengthens them, and after the gateway has lost a node they open their next session through it.
+The request to move went to 22% of the clients a second, in the same queue.
+
+| Design | Longest writes | Verdict |
+|---|---|---|
+| A client that has heard `IsSlow` leaves as if asked, after a ping of 300 ms or a lost session, if it has a standby connection (`70d2a400`) | 2.7, 2.5, 5.4 s | Replaced. That path passes over every other slow gateway, with a backoff of 1, 2 and 4 s, and a tenth of the gateways had over half of their CPU time stolen. A client that has just moved has no standby connection either. |
+| **The same signs, or a request of 300 ms after the request to move, count as the gateway's failure** | 1.8, 2.2, 2.3 s | Chosen. The search for a failed gateway takes any live one, and dials without a standby connection. |
+| The client races a ping against its standby connection, whatever the gateway says | | Not built. A starved client machine would send more, and the gateway's own verdict already compares it with the others. |
+
+In both, a gateway that exceeds its threshold by 400 ms asks all its clients at once. That was not measured apart. The two ran on the same machines, which lost somewhat less CPU time in the second run.
+
+**What remains:** a client acts only once the gateway has found itself slow and a frame has said so, and a lost segment then costs 200 ms or more at each step. While machines are slow, the returns to preferred gateways and the new standby connections cost 1,500 to 3,500 handshakes a second.
+Keeping the previous connection as the standby would save most of those.

@@ -71,4 +71,4 @@ The product grew by about 380 lines with this, the input lag's meter and the [wr
 
 ## Two tests that had been loosened
 
-Watches again leave a one-way connection 1 s after the unanswered ping, together with the requests, so `isOverdue` is gone. `TestPauseOfTheClientIsNotSilence` has its former text: the router's simulation now runs the product's `inputlag.Meter`.
+Watches again leave a one-way connection 1 s after the unanswered ping, together with the requests, so `isOverdue` is gone. `TestPauseOfTheClientIsNotIdleTime` has its former text: the router's simulation now runs the product's `inputlag.Meter`.

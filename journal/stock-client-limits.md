@@ -15,7 +15,7 @@ The comparisons use etcd 3.7.4 with five members, one run each. `TestClientLimit
 | the same, with an event loop that lags 150 ms | 10 of 154 | 5 of 156 |
 
 We looked again for an identity of a write in what the clients send. npm builds each attempt from the same payload and metadata, with a new deadline; clientv3 adds nothing to a repetition.
-An application's own second write looks the same, so deduplication would [lose writes](bug-stock-write-repeated.md). A server can only answer before the client gives up. It now also does so
+An application's own second write looks the same, so deduplication would [lose writes](bugs/bug-stock-write-repeated.md). A server can only answer before the client gives up. It now also does so
 after 2 s of outage and [before it stops](stock-refusal.md).
 
 ## A repeated or early event
@@ -26,7 +26,7 @@ after 2 s of outage and [before it stops](stock-refusal.md).
 | clientv3 3.5.7 requests progress after an event, and its server restarts | the event twice | the same |
 | the same without the request | once | once |
 
-Besides the [earlier options](bug-stock-watch-resumes-early.md), we traced one more through clientv3's source: a second `created` response, which the application would not see. The client gives it to
+Besides the [earlier options](bugs/bug-stock-watch-resumes-early.md), we traced one more through clientv3's source: a second `created` response, which the application would not see. The client gives it to
 the next watch that is resuming, or drops it. For 3.5.7, a progress revision one higher would make 3.5.8, which declares the same version, skip a change.
 Since a server sends no unrequested progress response, a graceful restart shows the first case too, as with etcd.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 A server held the calls of npm `etcd3` for up to 30 s, so that refusals would not open its circuit breakers. But a half-open breaker lets one call through and
-makes everything else for that host wait behind it, keepalives included. The server therefore [guessed which call was that trial](bug-npm-probe-blocks-keepalives.md),
+makes everything else for that host wait behind it, keepalives included. The server therefore [guessed which call was that trial](bugs/bug-npm-probe-blocks-keepalives.md),
 from arrival times. Two clients in one process defeated the guess: 13 of 23 leases expired without a `lost` event in a rerun on v0.2.0. Three more faults had the same root:
 
 - A stream that ended in an outage left its connection open, so behind a TCP load balancer the client returned to the same server for ever.

@@ -2,9 +2,9 @@
 
 ## Problem
 
-[Two old disks could outvote an absent one](bug-old-copies-lose-writes.md) that held the only copy of a write. The absent node then had to
-[exit or save its entries](bug-lost-history-overwritten.md), the saved files [grew without bound](bug-replaced-entries-fill-disk.md), and
-[torn logs](bug-damaged-log-counts-as-intact.md) needed a rule of their own. All four come from joining without an answer from every disk.
+[Two old disks could outvote an absent one](bugs/bug-old-copies-lose-writes.md) that held the only copy of a write. The absent node then had to
+[exit or save its entries](bugs/bug-lost-history-overwritten.md), the saved files [grew without bound](bugs/bug-replaced-entries-fill-disk.md), and
+[torn logs](bugs/bug-damaged-log-counts-as-intact.md) needed a rule of their own. All four come from joining without an answer from every disk.
 
 ## The rule
 

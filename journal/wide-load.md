@@ -39,7 +39,7 @@ at any moment some machines lost 50 to 85% for tens of seconds.** From the sixth
 - **Sixteen gateways were too few for these machines**, although they used 14 to 20 of their 96 cores: 12,500 clients took 60% of a tunnel, and left descriptors for few standby connections.
 - **The default pace does not fit.** At 4,000 clients a second, 200,000 take 50 s. The scenario now sets 14,000.
 - **Run 6's link.** A node with most of its CPU time stolen announced its delay, so a gateway waited 2.3 s on a stalled connection to it. A gateway now waits that long only for a delay that another node shares, as a direct client does.
-- **Not fixed:** 2 to 3 s after a seed begins, writes wait 1,200 to 3,300. Every client is then told of the migration and reports back, which adds a third to the packets of each gateway and generator.
+- **[Fixed later](notices-behind-gateways.md):** 2 to 3 s after a seed begins, writes wait 1,200 to 3,300. Every client is then told of the migration and reports back, which adds a third to the packets of each gateway and generator.
 
 ## Heavy
 

@@ -30,7 +30,7 @@ A test marked * exercises a new command or API, so it could not be run on v0.2.0
 | Goroutines share an `Election` | Fixed for `Acquire`. **Open** for `Campaign` and `Resign`, whose documented order has the same calls. | TestFormerLeadershipSparesTheNextOfASharedElection*, [shared-election-holds.md](shared-election-holds.md) |
 | A lost orchestrator log forgets a pause or a baseline | Fixed; A1 for a volume snapshot | TestLostLogPausesTheSite, TestRunDoesNotRetireWithoutItsBaseline |
 | `retire` cuts off a stock or an offline library client; `keepaliveOnce` after it | Fixed while the old addresses are served | TestRetiredNodesServeClientsThatWereOffline, TestSourceOnlyNpmThroughMigration |
-| An overload loses a lease | A5 | [bug-overload-loses-live-lease.md](bug-overload-loses-live-lease.md) |
+| An overload loses a lease | A5 | [bug-overload-loses-live-lease.md](bugs/bug-overload-loses-live-lease.md) |
 | A TTL of 2 s, also behind a slow follower; npm `etcd3` in an outage | Fixed | TestShortestTTLIsTheSameForEveryLibrary, TestNpmKeepalivesAndCallsLeaveAServerWithAnOutage |
 | A stock client's new keepalive stream waits behind its own calls | A5, and **open**: the fix lost more leases than the fault | [stock-call-shedding.md](stock-call-shedding.md#reverted) |
 | The bridges lose the source | A5; narrowed by forwarding | [destroyed-statement.md](destroyed-statement.md) |
@@ -50,6 +50,6 @@ For the cases left to A1, A2 and A5, two runs look the same to every party. [ass
 
 ## How the new code was checked
 
-Model testers who had written none of it read it and aimed faults at real processes. Their finds are in the `bug-*.md` entries; the worst were an override through a node of v0.2.0, which delayed no lock,
+Model testers who had written none of it read it and aimed faults at real processes. Their finds are in the `bugs/` entries; the worst were an override through a node of v0.2.0, which delayed no lock,
 and requests that kept waiting in a node after it had begun to forward, which lost 5 of 8 leases. The simulation found two more, and a scenario the cost of shedding.
 Another model read every replaced test, and restored four that had become weaker without need.

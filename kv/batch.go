@@ -13,9 +13,10 @@ const (
 // BatchService is a Service that can execute several requests with the waits of one.
 type BatchService interface {
 	Service
-	// DoBatch sets responses[i] to what Do would return for requests[i], or leaves it nil for the caller to call Do, as it
-	// does in place of any error. The requests are IsBatchable, and either all renewals or all reads of one Group.
-	DoBatch(ctx context.Context, requests []*Request, responses []*Response)
+	// DoBatch sets responses[i] to what Do would return for requests[i], or leaves it nil for the caller to call Do, as
+	// it does in place of any error of a request. The requests are IsBatchable, and either all renewals or all reads of
+	// one Group and IsDeferred. An error means that the whole batch was shed or cancelled before it began.
+	DoBatch(ctx context.Context, requests []*Request, responses []*Response) error
 }
 
 // IsBatchable reports whether r is a small renewal, or a linearizable read of one key's current value.

@@ -9,16 +9,19 @@ const maxEncodedOpBytes = 2<<20 - 4<<10
 // flagSize is the encoded size of a field of one byte, with its tag.
 const flagSize = 2
 
-// getOptionSize returns an upper bound, for both protocols, on the encoding of the numbers and flags of op. GetSize counts
-// a fixed elementOverhead, which a transaction with tens of thousands of nested elements can exceed several times.
+// getOptionSize returns an upper bound, for both protocols, on the encoding of the numbers and flags of op. GetSize
+// counts a fixed elementOverhead, which a transaction with tens of thousands of nested elements can exceed several
+// times.
 func (op *Op) getOptionSize() (size int) {
 	switch {
 	case op.Range != nil:
 		r := op.Range
-		return flagSize*countTrue(r.SortBy != 0, r.Descending, r.KeysOnly, r.CountOnly, r.SkipCount) + getNumberSize(r.Limit) +
+		return flagSize*countTrue(r.SortBy != 0, r.Descending, r.KeysOnly, r.CountOnly, r.SkipCount) +
+			getNumberSize(r.Limit) +
 			getNumberSize(r.Revision, r.MinModRevision, r.MaxModRevision, r.MinCreateRevision, r.MaxCreateRevision)
 	case op.Put != nil:
-		return flagSize*countTrue(op.Put.ReturnPrevious, op.Put.KeepValue, op.Put.KeepLease) + getNumberSize(op.Put.Lease)
+		return flagSize*countTrue(op.Put.ReturnPrevious, op.Put.KeepValue, op.Put.KeepLease) +
+			getNumberSize(op.Put.Lease)
 	case op.Txn != nil:
 		for i := range op.Txn.If {
 			size += getNumberSize(op.Txn.If[i].Number)

@@ -44,9 +44,11 @@ const (
 	CodePermissionDenied
 	// CodeReplyTooLarge means that the reply, or the number of keys examined for it, would exceed a stated limit.
 	CodeReplyTooLarge
-	// CodeOverloaded means that the node shed this copy of the request; see Error.RetryAfter. An earlier copy may still take effect.
+	// CodeOverloaded means that the node shed this copy of the request; see Error.RetryAfter. An earlier copy may still
+	// take effect.
 	CodeOverloaded
-	// CodeLockDelay refuses a transaction that puts a key with a lease, for a time after a restore; see Error.RetryAfter.
+	// CodeLockDelay refuses a transaction that puts a key with a lease, for a time after a restore; see
+	// Error.RetryAfter.
 	CodeLockDelay
 )
 
@@ -86,14 +88,17 @@ func NewError(code Code, format string, arguments ...any) *Error {
 
 // NewCompactedError reports that requested is older than oldest.
 func NewCompactedError(requested, oldest Revision) *Error {
-	err := NewError(CodeCompacted, "revision %d has been compacted; the oldest available revision is %d", requested, oldest)
+	err := NewError(CodeCompacted, "revision %d has been compacted; the oldest available revision is %d", requested,
+		oldest)
 	err.CompactRevision = oldest
 	return err
 }
 
 // NewEmptyClusterError reports that cluster holds no keyspace.
 func NewEmptyClusterError(cluster ClusterName) *Error {
-	return NewError(CodeUnavailable, "cluster %s holds no keyspace: a new site needs `cutover init`, and the standby of a migration needs a seed", cluster)
+	return NewError(CodeUnavailable,
+		"cluster %s holds no keyspace: a new site needs `cutover init`, and the standby of a migration needs a seed",
+		cluster)
 }
 
 // ConvertError returns the *Error in err's chain, or else err's text with

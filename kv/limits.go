@@ -36,5 +36,6 @@ func (r *OpResult) GetSize() int {
 	return size
 }
 
-// MaxWatchesPerClient bounds the watches of one client, or of one etcd watch stream. A gateway's own clients are exempt.
+// MaxWatchesPerClient bounds the watches of one client, or of one etcd watch stream. A gateway's own clients are
+// exempt.
 const MaxWatchesPerClient = 100_000

@@ -198,6 +198,7 @@ type Lease struct {
 	// RemainingSeconds (rounded down) and Keys answer an InspectLeaseRequest.
 	RemainingSeconds int64    `field:"3"`
 	Keys             [][]byte `field:"4"`
-	// GrantID answers a GrantRequest, RenewRequest or InspectLeaseRequest. If it differs from the grant's, the holder's lease has ended.
+	// GrantID answers a GrantRequest, RenewRequest or InspectLeaseRequest. If it differs from the grant's, the holder's
+	// lease has ended.
 	GrantID GrantID `field:"5"`
 }

@@ -67,7 +67,8 @@ func (r *RenewRequest) GetRenewal(index int) LeaseRenewal {
 func (r *RenewRequest) validate() error {
 	for _, count := range []int{len(r.RenewalIDs), len(r.SendClocks)} {
 		if count != 0 && count != len(r.IDs) {
-			return NewError(CodeInvalidRequest, "renewal has %d RenewalIDs and %d SendClocks; expected 0 or %d of each, as IDs has",
+			return NewError(CodeInvalidRequest,
+				"renewal has %d RenewalIDs and %d SendClocks; expected 0 or %d of each, as IDs has",
 				len(r.RenewalIDs), len(r.SendClocks), len(r.IDs))
 		}
 	}

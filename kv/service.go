@@ -50,8 +50,8 @@ type Request struct {
 	// Floor is the highest revision that the client had seen when it first sent
 	// the request; a retry of a write must carry the same value. No reply is older.
 	Floor Revision `field:"11"`
-	// FloorSequence is the highest Update.Sequence that had come with a Progress equal to Floor, or 0. A retry must carry
-	// the same value. It proves that a write is new where many writes in a row have taken no revision.
+	// FloorSequence is the highest Update.Sequence that had come with a Progress equal to Floor, or 0. A retry must
+	// carry the same value. It proves that a write is new where many writes in a row have taken no revision.
 	FloorSequence ChangeSequence `field:"20"`
 	// Group and GroupEpoch are the client's assignment. A write with an older
 	// epoch than the group's fence gets CodeFenced. Epoch 0 is never fenced.
@@ -66,6 +66,9 @@ type Request struct {
 	Timeout time.Duration `field:"21"`
 	// A put in Op fails with CodeLeaseNotFound if it names the ID of ExpectedLease and that lease has another GrantID.
 	ExpectedLease *LeaseGrant `field:"22"`
+	// IsDeferred marks a read that has waited for the sender's credit. It does not queue behind the reads that
+	// have not.
+	IsDeferred bool `field:"23"`
 }
 
 // IsWrite reports whether r changes state and therefore needs a RequestID.

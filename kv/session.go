@@ -19,7 +19,8 @@ const (
 	// IdleHeartbeatInterval is the longest time between two Updates of a session that is not active,
 	// unless its Hello asks for a longer one. A changed Notice never waits longer.
 	IdleHeartbeatInterval = 5 * time.Second
-	// MaxIdleHeartbeatInterval bounds the time after which a node writes to a vanished client, which ends the connection.
+	// MaxIdleHeartbeatInterval bounds the time after which a node writes to a vanished client, which ends the
+	// connection.
 	MaxIdleHeartbeatInterval = time.Minute
 	// ReportInterval is the longest time for which an active session carries no Report and no request.
 	ReportInterval = 10 * time.Second
@@ -59,7 +60,8 @@ type Hello struct {
 	// Identity is that of the client's certificate, such as client/SITE/NAME, or empty without TLS.
 	// The server sets it. Only a gateway may send one, for a client of its own site.
 	Identity string `field:"44"`
-	// IsMultiplexed is true if the session shares a gateway's connection, and so needs no heartbeats. The server sets it.
+	// IsMultiplexed is true if the session shares a gateway's connection, and so needs no heartbeats. The server sets
+	// it.
 	IsMultiplexed bool `field:"46"`
 	// IsMonitor marks a gateway's own session, which only asks whether the node is serving. It counts as no client.
 	// Its Flow has only the node's own Delay.
@@ -101,7 +103,8 @@ type Notice struct {
 	// session on the other cluster to fall back to.
 	Linked bool `field:"4"`
 	// Disconnected is true if Serving is false because the node, which has a leader, has been out of contact with the
-	// other cluster, or behind it, for longer than an election takes. The client then need not wait for one, or try the node's peers.
+	// other cluster, or behind it, for longer than an election takes. The client then need not wait for one, or try the
+	// node's peers.
 	Disconnected bool `field:"5"`
 	// Keyspace is zero if the cluster is empty, or the node is catching up after a restart.
 	// A client uses only nodes that show the keyspace that it started with.
@@ -111,13 +114,18 @@ type Notice struct {
 	// SessionCount is the number of the node's sessions. Unlike the other fields, it causes no Notice when it changes.
 	// The clients of a node spread their dials to the other cluster in proportion to it. 0 means unknown.
 	SessionCount int64 `field:"8"`
-	// ClusterEpoch numbers the changes of the site's primary and mode, up to the last that this cluster has applied. It is zero if
-	// Keyspace is, or the cluster is fenced. A client does not use a cluster that is not Linked and is behind the other one.
+	// ClusterEpoch numbers the changes of the site's primary and mode, up to the last that this cluster has applied. It
+	// is zero if Keyspace is, or the cluster is fenced. A client does not use a cluster that is not Linked and is
+	// behind the other one.
 	ClusterEpoch uint64 `field:"15"`
 }
 
-// Report describes a client to a node. A client sends it when Active changes, in
-// answer to each Notice on an active session, and as ReportInterval requires.
+// AssignsOtherCluster reports whether the client is not assigned to the node's own cluster.
+func (n *Notice) AssignsOtherCluster() bool { return n.Assignment.Cluster != n.Cluster }
+
+// Report describes a client to a node. A client sends it when Active changes, in answer to each Notice on an active
+// session, and as ReportInterval requires. Behind a gateway it answers only a Notice that AssignsOtherCluster, or whose
+// epoch is below its own.
 type Report struct {
 	// Active is true if the client depends on this session.
 	Active bool `field:"1"`
@@ -143,7 +151,8 @@ type WatchRequest struct {
 	Resume bool `field:"7"`
 	// MaxRevisionBytes, if positive, ends the watch with CodeReplyTooLarge before a revision whose events are larger.
 	MaxRevisionBytes int64 `field:"8"`
-	// GapEnd is that of the watch's last WatchEvents. It proves that an uncertain StartRevision-1 is not from a lost history.
+	// GapEnd is that of the watch's last WatchEvents. It proves that an uncertain StartRevision-1 is not from a lost
+	// history.
 	GapEnd Revision `field:"9"`
 }
 
@@ -163,7 +172,8 @@ type SessionMessage struct {
 type WatchEvents struct {
 	ID     WatchID `field:"1"`
 	Events []Event `field:"2"`
-	// GapEnd is 0 unless the revision of an event is uncertain. It is then the revision to which this history jumped after the last such event.
+	// GapEnd is 0 unless the revision of an event is uncertain. It is then the revision to which this history was
+	// bumped after the last such event.
 	GapEnd Revision `field:"3"`
 }
 
@@ -189,10 +199,13 @@ type Update struct {
 	Sequence ChangeSequence `field:"20"`
 	// IsPeriodic marks an Update of an active session that has only progress, and that nobody has asked for.
 	// The transport sends it with the next reply or as the next heartbeat, unless a later Update replaces it.
+	// In a session with Hello.IsMultiplexed it may also have a Notice or a Topology that is not urgent, and is then
+	// never replaced.
 	IsPeriodic bool `field:"21"`
 	// Flow replaces the previous one. The transport sets it.
 	Flow *Flow `field:"22"`
-	// SessionAge, unless 0, is the time from the session's start until the node sent this Update. The transport sets it after each 8 KiB of events.
+	// SessionAge, unless 0, is the time from the session's start until the node sent this Update. The transport sets it
+	// after each 8 KiB of events.
 	SessionAge time.Duration `field:"23"`
 	// Topology comes once for each version from Hello.Topology on, with the first Update or within a progress interval.
 	Topology *Topology `field:"6"`
@@ -200,7 +213,8 @@ type Update struct {
 
 // Flow tells a client what a node can take, and how long to wait before it counts the node as failed.
 type Flow struct {
-	// Credit is the number of writes, of linearizable reads and of monotonic reads that the client may each have in progress.
+	// Credit is the number of writes, of linearizable reads and of monotonic reads that the client may each have in
+	// progress.
 	Credit int64 `field:"1"`
 	// HeartbeatInterval replaces ActiveHeartbeatInterval.
 	HeartbeatInterval time.Duration `field:"2"`

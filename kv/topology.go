@@ -5,7 +5,8 @@ import "slices"
 // Topology says where a site's servers are. The orchestrator writes it to each cluster's own log, from feature
 // version 4 on, so a cluster that no longer follows the primary gets it too. Its slices are never modified in place.
 type Topology struct {
-	// Version orders the topologies of a keyspace. It is 0 unless an orchestrator or a change of members has written it.
+	// Version orders the topologies of a keyspace. It is 0 unless an orchestrator or a change of members has written
+	// it.
 	Version  uint64   `field:"1" json:"version"`
 	Gateways []Server `field:"2" json:"gateways"`
 	// Clusters holds the primary, and during a migration the standby.
@@ -14,7 +15,8 @@ type Topology struct {
 	Keyspace KeyspaceID `field:"4" json:"keyspace,omitempty"`
 	// EtcdGroups is for nodes and gateways. A session does not carry it.
 	EtcdGroups []EtcdGroup `field:"5" json:"etcd_groups,omitempty"`
-	// IsNodesOnly means that a change of members has written the site's first topology, so Gateways and EtcdGroups are unknown.
+	// IsNodesOnly means that a change of members has written the site's first topology, so Gateways and EtcdGroups are
+	// unknown.
 	IsNodesOnly bool `field:"44" json:"is_nodes_only,omitempty"`
 }
 
@@ -38,8 +40,8 @@ type Server struct {
 
 // HasSameServers reports whether t and other differ at most in Version.
 func (t *Topology) HasSameServers(other *Topology) bool {
-	return t.Keyspace == other.Keyspace && t.IsNodesOnly == other.IsNodesOnly && slices.Equal(t.Gateways, other.Gateways) &&
-		AreEtcdGroupsEqual(t.EtcdGroups, other.EtcdGroups) &&
+	return t.Keyspace == other.Keyspace && t.IsNodesOnly == other.IsNodesOnly &&
+		slices.Equal(t.Gateways, other.Gateways) && AreEtcdGroupsEqual(t.EtcdGroups, other.EtcdGroups) &&
 		slices.EqualFunc(t.Clusters, other.Clusters, func(a, b ClusterTopology) bool {
 			return a.Name == b.Name && a.Protocol == b.Protocol && slices.Equal(a.Nodes, b.Nodes)
 		})

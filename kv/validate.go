@@ -71,7 +71,8 @@ func (r *Request) Validate() error {
 		return NewError(CodeRequestTooLarge, "request has %d bytes; the limit is %d", size, MaxRequestBytes)
 	}
 	if r.Grant != nil && r.Grant.TTLSeconds > MaxLeaseTTLSeconds {
-		return NewError(CodeLeaseTTLTooLarge, "lease TTL is %d seconds; the limit is %d", r.Grant.TTLSeconds, int64(MaxLeaseTTLSeconds))
+		return NewError(CodeLeaseTTLTooLarge, "lease TTL is %d seconds; the limit is %d", r.Grant.TTLSeconds,
+			int64(MaxLeaseTTLSeconds))
 	}
 	if r.Renew != nil {
 		return r.Renew.validate()
@@ -83,7 +84,8 @@ func (r *Request) Validate() error {
 		return err
 	}
 	if size := r.GetSize() - len(r.Group) + r.Op.getOptionSize(); size > maxEncodedOpBytes {
-		return NewError(CodeRequestTooLarge, "transaction has %d bytes with its numbers and flags; the limit is %d", size, maxEncodedOpBytes)
+		return NewError(CodeRequestTooLarge, "transaction has %d bytes with its numbers and flags; the limit is %d",
+			size, maxEncodedOpBytes)
 	}
 	_, err := r.Op.Txn.collectWrites()
 	return err
@@ -146,7 +148,8 @@ func (r *PutRequest) validate() error {
 func (r *TxnRequest) validate(maxOps int) error {
 	opCount := max(len(r.If), len(r.Then), len(r.Else))
 	if opCount > maxOps {
-		return NewError(CodeTooManyOps, "transaction has a list of %d elements; the limit at its depth is %d", opCount, maxOps)
+		return NewError(CodeTooManyOps, "transaction has a list of %d elements; the limit at its depth is %d", opCount,
+			maxOps)
 	}
 	for i := range r.If {
 		compare := &r.If[i]
@@ -154,7 +157,8 @@ func (r *TxnRequest) validate(maxOps int) error {
 			return err
 		}
 		if compare.Field == FieldKey || compare.Field > FieldLease || compare.Operator > NotEqual {
-			return NewError(CodeInvalidRequest, "compare has invalid field %d or operator %d", compare.Field, compare.Operator)
+			return NewError(CodeInvalidRequest, "compare has invalid field %d or operator %d", compare.Field,
+				compare.Operator)
 		}
 	}
 	for _, branch := range [][]Op{r.Then, r.Else} {
@@ -219,12 +223,14 @@ func (w *writeSet) addPuts(keys [][]byte) error {
 		return nil
 	}
 	for _, deleted := range w.deletes {
-		if index, _ := slices.BinarySearchFunc(keys, deleted.Key, bytes.Compare); index < len(keys) && deleted.Contains(keys[index]) {
+		if index, _ := slices.BinarySearchFunc(keys, deleted.Key, bytes.Compare); index < len(keys) &&
+			deleted.Contains(keys[index]) {
 			return NewError(CodeDuplicateKey, "transaction both puts and deletes key %.64q", keys[index])
 		}
 	}
 	for i, key := range keys {
-		if _, found := slices.BinarySearchFunc(w.puts, key, bytes.Compare); found || (i > 0 && bytes.Equal(key, keys[i-1])) {
+		if _, found := slices.BinarySearchFunc(w.puts, key, bytes.Compare); found ||
+			(i > 0 && bytes.Equal(key, keys[i-1])) {
 			return NewError(CodeDuplicateKey, "transaction puts key %.64q twice", key)
 		}
 	}

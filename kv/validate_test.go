@@ -34,32 +34,44 @@ func TestValidateOp(t *testing.T) {
 		op       Op
 		expected Code
 	}{
-		"put":                         {makePut("a"), 0},
-		"empty transaction":           {makeTxn(), 0},
-		"two operations":              {Op{Put: makePut("a").Put, Range: read.Range}, CodeInvalidRequest},
-		"two nested operations":       {makeTxn(Op{Put: makePut("a").Put, Range: read.Range}), CodeInvalidRequest},
-		"empty nested op":             {makeTxn(Op{}), CodeKeyNotFound},
-		"empty put key":               {makePut(""), CodeEmptyKey},
-		"empty range key":             {Op{Range: &RangeRequest{}}, CodeEmptyKey},
-		"empty delete key in else":    {Op{Txn: &TxnRequest{Else: []Op{makeDelete(KeyRange{})}}}, CodeEmptyKey},
-		"empty compare key":           {makeCompare(Compare{Field: FieldValue}), CodeEmptyKey},
-		"compare by key":              {makeCompare(Compare{Keys: key}), CodeInvalidRequest},
-		"unknown operator":            {makeCompare(Compare{Keys: key, Field: FieldLease, Operator: 4}), CodeInvalidRequest},
-		"sort by lease":               {Op{Range: &RangeRequest{Keys: key, SortBy: FieldLease}}, CodeInvalidSort},
-		"value with KeepValue":        {Op{Put: &PutRequest{Key: key.Key, Value: key.Key, KeepValue: true}}, CodeValueProvided},
-		"lease with KeepLease":        {Op{Put: &PutRequest{Key: key.Key, Lease: 1, KeepLease: true}}, CodeLeaseProvided},
-		"value under the size limit":  {Op{Put: &PutRequest{Key: key.Key, Value: make([]byte, MaxRequestBytes-100)}}, 0},
-		"nested value over the limit": {makeTxn(Op{Put: &PutRequest{Key: key.Key, Value: make([]byte, MaxRequestBytes)}}), CodeRequestTooLarge},
-		"128 ops":                     {makeReads(128), 0},
-		"129 ops":                     {makeReads(129), CodeTooManyOps},
-		"depth of 128":                {nestOp(read, 128), 0},
-		"depth of 129":                {nestOp(read, 129), CodeTooManyOps},
-		"127 nested ops":              {makeTxn(makeReads(127)), 0},
-		"128 nested ops":              {makeTxn(makeReads(128)), CodeTooManyOps},
-		"two puts":                    {makeTxn(makePut("a"), makePut("a")), CodeDuplicateKey},
-		"put then delete":             {makeTxn(makePut("ab"), makeDelete(Prefix("a"))), CodeDuplicateKey},
-		"overlapping deletes":         {makeTxn(makeDelete(key), makeDelete(Prefix("a"))), 0},
-		"put in both nested branches": {makeTxn(Op{Txn: &TxnRequest{Then: []Op{makePut("a")}, Else: []Op{makePut("a")}}}), 0},
+		"put":                      {makePut("a"), 0},
+		"empty transaction":        {makeTxn(), 0},
+		"two operations":           {Op{Put: makePut("a").Put, Range: read.Range}, CodeInvalidRequest},
+		"two nested operations":    {makeTxn(Op{Put: makePut("a").Put, Range: read.Range}), CodeInvalidRequest},
+		"empty nested op":          {makeTxn(Op{}), CodeKeyNotFound},
+		"empty put key":            {makePut(""), CodeEmptyKey},
+		"empty range key":          {Op{Range: &RangeRequest{}}, CodeEmptyKey},
+		"empty delete key in else": {Op{Txn: &TxnRequest{Else: []Op{makeDelete(KeyRange{})}}}, CodeEmptyKey},
+		"empty compare key":        {makeCompare(Compare{Field: FieldValue}), CodeEmptyKey},
+		"compare by key":           {makeCompare(Compare{Keys: key}), CodeInvalidRequest},
+		"unknown operator": {
+			makeCompare(Compare{Keys: key, Field: FieldLease, Operator: 4}), CodeInvalidRequest,
+		},
+		"sort by lease": {Op{Range: &RangeRequest{Keys: key, SortBy: FieldLease}}, CodeInvalidSort},
+		"value with KeepValue": {
+			Op{Put: &PutRequest{Key: key.Key, Value: key.Key, KeepValue: true}}, CodeValueProvided,
+		},
+		"lease with KeepLease": {
+			Op{Put: &PutRequest{Key: key.Key, Lease: 1, KeepLease: true}}, CodeLeaseProvided,
+		},
+		"value under the size limit": {
+			Op{Put: &PutRequest{Key: key.Key, Value: make([]byte, MaxRequestBytes-100)}}, 0,
+		},
+		"nested value over the limit": {
+			makeTxn(Op{Put: &PutRequest{Key: key.Key, Value: make([]byte, MaxRequestBytes)}}), CodeRequestTooLarge,
+		},
+		"128 ops":             {makeReads(128), 0},
+		"129 ops":             {makeReads(129), CodeTooManyOps},
+		"depth of 128":        {nestOp(read, 128), 0},
+		"depth of 129":        {nestOp(read, 129), CodeTooManyOps},
+		"127 nested ops":      {makeTxn(makeReads(127)), 0},
+		"128 nested ops":      {makeTxn(makeReads(128)), CodeTooManyOps},
+		"two puts":            {makeTxn(makePut("a"), makePut("a")), CodeDuplicateKey},
+		"put then delete":     {makeTxn(makePut("ab"), makeDelete(Prefix("a"))), CodeDuplicateKey},
+		"overlapping deletes": {makeTxn(makeDelete(key), makeDelete(Prefix("a"))), 0},
+		"put in both nested branches": {
+			makeTxn(Op{Txn: &TxnRequest{Then: []Op{makePut("a")}, Else: []Op{makePut("a")}}}), 0,
+		},
 		"unbounded delete and put":    {makeTxn(makeDelete(Prefix("")), makePut("a")), 0},
 		"nested put, sibling delete":  {makeTxn(makeTxn(makePut("a")), makeTxn(makeDelete(key))), 0},
 		"nested delete, sibling put":  {makeTxn(makeTxn(makeDelete(key)), makeTxn(makePut("a"))), CodeDuplicateKey},
@@ -78,12 +90,17 @@ func TestValidateRequest(t *testing.T) {
 		request  Request
 		expected Code
 	}{
-		"longest TTL":      {Request{Grant: &GrantRequest{TTLSeconds: MaxLeaseTTLSeconds}}, 0},
-		"TTL too large":    {Request{Grant: &GrantRequest{TTLSeconds: MaxLeaseTTLSeconds + 1}}, CodeLeaseTTLTooLarge},
-		"put and compact":  {Request{Op: makePut("a"), Compact: &CompactRequest{}}, CodeInvalidRequest},
-		"too many renewed": {Request{Renew: &RenewRequest{IDs: make([]LeaseID, MaxRequestBytes/renewalSize)}}, CodeRequestTooLarge},
-		"too many clocks":  {Request{Renew: &RenewRequest{SendClocks: make([]time.Duration, 1)}}, CodeInvalidRequest},
-		"too few renewals": {Request{Renew: &RenewRequest{IDs: make([]LeaseID, 2), RenewalIDs: make([]RequestID, 1)}}, CodeInvalidRequest},
+		"longest TTL":     {Request{Grant: &GrantRequest{TTLSeconds: MaxLeaseTTLSeconds}}, 0},
+		"TTL too large":   {Request{Grant: &GrantRequest{TTLSeconds: MaxLeaseTTLSeconds + 1}}, CodeLeaseTTLTooLarge},
+		"put and compact": {Request{Op: makePut("a"), Compact: &CompactRequest{}}, CodeInvalidRequest},
+		"too many renewed": {
+			Request{Renew: &RenewRequest{IDs: make([]LeaseID, MaxRequestBytes/renewalSize)}}, CodeRequestTooLarge,
+		},
+		"too many clocks": {Request{Renew: &RenewRequest{SendClocks: make([]time.Duration, 1)}}, CodeInvalidRequest},
+		"too few renewals": {
+			Request{Renew: &RenewRequest{IDs: make([]LeaseID, 2), RenewalIDs: make([]RequestID, 1)}},
+			CodeInvalidRequest,
+		},
 	} {
 		if actual := getValidationCode(test.request); actual != test.expected {
 			t.Errorf("%s: got code %d, expected %d", name, actual, test.expected)

@@ -1,6 +1,6 @@
 # The load of stock-etcd-writes.yaml, while the target's leader, a bridge and a gateway are killed before and after the
-# promote. The whole target is then destroyed, seeded again and promoted. It has no limit on writes: those in progress
-# on the gateway or the destroyed target fail, which counts as an infinite wait.
+# promote. The whole target is then destroyed, seeded again and promoted. Writes in progress on the gateway or the
+# destroyed target fail. Their limit is the load of 2 s, and each must fail within the limit on writes.
 stock_etcd: true
 gateway_count: 2
 compaction_interval_s: 10
@@ -47,6 +47,8 @@ steps:
   - {action: retire, timeout_s: 90}
   - {action: wait, duration_s: 3}
 limits:
+  max_write_latency_ms: 2000
+  max_failed_write_count: 2000
   max_read_latency_ms: 2000
   max_staleness_ms: 2000
   max_lease_expiry_delay_ms: 60000

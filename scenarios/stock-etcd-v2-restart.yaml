@@ -1,4 +1,4 @@
-# For --target-v2, with --scale 0.2 on a small machine: the detached v2 primary restarts, so its revision jumps. The
+# For --target-v2, with --scale 0.2 on a small machine: the detached v2 primary restarts, so its revision is bumped. The
 # source is seeded from v2's snapshot and rolled back to, and v2 restarts again after the retire.
 stock_etcd: true
 gateway_count: 2

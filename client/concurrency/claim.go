@@ -1,6 +1,11 @@
 // Package concurrency provides locks and elections. They use etcd's key recipe,
 // so they contend correctly with etcd's own concurrency package: each contender
 // writes a key that begins with NAME/LEASE, and the key with the lowest create revision wins.
+//
+// A lock's key is NAME/LEASE with the value TAG, and an election's is NAME/LEASE-TAG. LEASE is the id in hexadecimal,
+// and TAG is drawn at random for each Lease. While that key is in use, further contenders add -1, -2 and so on.
+// The package deletes a key that it does not hold only if the key has its tag: after an unknown outcome, or when a
+// restore has revived it. An acquisition writes no key if its lease's id has been granted again.
 package concurrency
 
 import (
@@ -47,7 +52,9 @@ type claim struct {
 }
 
 func newClaim(lease *client.Lease, name, firstKey string) *claim {
-	return &claim{lease: lease, client: lease.GetClient(), name: name, prefix: kv.Prefix(name + "/"), firstKey: firstKey}
+	return &claim{
+		lease: lease, client: lease.GetClient(), name: name, prefix: kv.Prefix(name + "/"), firstKey: firstKey,
+	}
 }
 
 // getAcquisition returns the key and the token of the current acquisition, or firstKey and 0.
@@ -69,7 +76,8 @@ func (c *claim) FencingToken() kv.Revision {
 }
 
 // GetKey returns the contender's key: NAME/LEASE for a lock, and NAME/LEASE-TAG for an election, where TAG is drawn
-// once for each Lease. During an acquisition that had to queue beside another with the same lease, the key has a suffix.
+// once for each Lease. During an acquisition that had to queue beside another with the same lease, the key has a
+// suffix.
 func (c *claim) GetKey() string {
 	key, _ := c.getAcquisition()
 	return string(key.Key)
@@ -111,8 +119,9 @@ func (c *claim) getHold() context.Context {
 	return c.held
 }
 
-// beginHold records an acquisition. The key of e was the oldest at revision, and validity is the lease's from a time at which it did.
-// It returns false until the previous one is released, even if that is lost: its holder would take the new guard and key for its own.
+// beginHold records an acquisition. The key of e was the oldest at revision, and validity is the lease's from a time at
+// which it did. It returns false until the previous one is released, even if that is lost: its holder would take the
+// new guard and key for its own.
 func (c *claim) beginHold(validity context.Context, e *entry, revision kv.Revision) (hasBegun bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -134,7 +143,8 @@ func (c *claim) beginHold(validity context.Context, e *entry, revision kv.Revisi
 	return true
 }
 
-// waitForRelease waits until the current acquisition, if any, is released. With onlyIfLost it does not wait for a valid one.
+// waitForRelease waits until the current acquisition, if any, is released. With onlyIfLost it does not wait for a valid
+// one.
 func (c *claim) waitForRelease(ctx context.Context, onlyIfLost bool) error {
 	c.mutex.Lock()
 	released, shouldWait := c.released, c.acquired != nil && (!onlyIfLost || c.held.Err() != nil)
@@ -152,7 +162,7 @@ func (c *claim) waitForRelease(ctx context.Context, onlyIfLost bool) error {
 
 // waitForLoss returns once the key of e, which was the oldest at revision, is gone or displaced by an older one, or ctx
 // has ended. In a history that includes revision, only a deletion can end the hold. Any other history sends no event,
-// but ends the watch as compacted, because revision is then inside the gap of a revision jump.
+// but ends the watch as compacted, because revision is then inside the gap of a revision bump.
 func (c *claim) waitForLoss(ctx context.Context, e *entry, revision kv.Revision) (isDisplaced bool) {
 	for ctx.Err() == nil {
 		err := receiveEvent(ctx, c.client, e.key, client.WatchOptions{StartRevision: revision + 1, SkipPuts: true})

@@ -47,7 +47,9 @@ func (f fixture) requireRevision(revision kv.Revision, err error) kv.Revision {
 
 func (f fixture) waitForRevision(revision kv.Revision) {
 	f.Helper()
-	clienttest.WaitUntil(f, fmt.Sprint("the store is at revision ", revision), func() bool { return f.site.GetRevision() == revision })
+	clienttest.WaitUntil(f, fmt.Sprint("the store is at revision ", revision), func() bool {
+		return f.site.GetRevision() == revision
+	})
 }
 
 func startLocking(ctx context.Context, lock *concurrency.Lock) <-chan error {
@@ -97,14 +99,19 @@ func TestTryLockWritesNothingOnConflict(t *testing.T) {
 	lease := f.grantLease(time.Minute)
 	holder := concurrency.NewLock(lease, "name")
 	token := f.requireRevision(holder.TryLock(f.ctx))
-	if expected := fmt.Sprintf("name/%x", int64(lease.GetID())); holder.GetKey() != expected || holder.FencingToken() != token {
-		t.Errorf("key is %q with token %d, expected %q with %d", holder.GetKey(), holder.FencingToken(), expected, token)
+	if expected := fmt.Sprintf("name/%x", int64(lease.GetID())); holder.GetKey() != expected ||
+		holder.FencingToken() != token {
+		t.Errorf("key is %q with token %d, expected %q with %d", holder.GetKey(), holder.FencingToken(), expected,
+			token)
 	}
-	for _, other := range []*concurrency.Lock{concurrency.NewLock(lease, "name"), concurrency.NewLock(f.grantLease(time.Minute), "name")} {
+	for _, other := range []*concurrency.Lock{
+		concurrency.NewLock(lease, "name"), concurrency.NewLock(f.grantLease(time.Minute), "name"),
+	} {
 		if revision, err := other.TryLock(f.ctx); !errors.Is(err, concurrency.ErrLocked) || revision != token {
 			t.Errorf("TryLock returned %d, %v; expected ErrLocked at revision %d", revision, err, token)
 		}
-		if _, err := other.Unlock(f.ctx); !errors.Is(err, concurrency.ErrNotHeld) || !errors.Is(other.Err(), concurrency.ErrNotHeld) {
+		if _, err := other.Unlock(f.ctx); !errors.Is(err, concurrency.ErrNotHeld) ||
+			!errors.Is(other.Err(), concurrency.ErrNotHeld) {
 			t.Errorf("Unlock without the lock returned %v, and Err %v", err, other.Err())
 		}
 	}
@@ -146,7 +153,8 @@ func TestAcquisitionWithUnknownOutcomeIsUndone(t *testing.T) {
 	lock := concurrency.NewLock(f.grantLease(time.Minute), "name")
 	ctx, cancel := context.WithCancel(f.ctx)
 	returned := make(chan struct{})
-	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request,
+		execute func() (*kv.Response, error)) (*kv.Response, error) {
 		cancel()
 		<-returned
 		return execute()
@@ -165,7 +173,8 @@ func TestLapsedHolderIsNotifiedAndFenced(t *testing.T) {
 	lease := f.grantLease(time.Second)
 	holder := concurrency.NewLock(lease, "name")
 	token := f.requireRevision(holder.Lock(f.ctx))
-	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute func() (*kv.Response, error)) (*kv.Response, error) {
 		if request.Renew != nil {
 			return nil, kv.ErrUnavailable
 		}
@@ -179,7 +188,8 @@ func TestLapsedHolderIsNotifiedAndFenced(t *testing.T) {
 	if next := f.requireRevision(concurrency.NewLock(f.grantLease(time.Minute), "name").TryLock(f.ctx)); next <= token {
 		t.Errorf("token %d follows token %d", next, token)
 	}
-	if result, _, err := lease.GetClient().Txn(f.ctx, &kv.TxnRequest{If: []kv.Compare{holder.GetGuard()}}); err != nil || result.Succeeded {
+	if result, _, err := lease.GetClient().Txn(f.ctx,
+		&kv.TxnRequest{If: []kv.Compare{holder.GetGuard()}}); err != nil || result.Succeeded {
 		t.Errorf("guarded transaction returned %+v, %v; expected a failed compare", result, err)
 	}
 	if _, err := holder.Unlock(f.ctx); !errors.Is(err, concurrency.ErrNotHeld) {
@@ -201,7 +211,8 @@ func TestElection(t *testing.T) {
 			t.Fatalf("observed %q, %v; expected %q", leader.Value, err, expected)
 		}
 	}
-	first, second := concurrency.NewElection(f.grantLease(time.Minute), "name"), concurrency.NewElection(f.grantLease(time.Minute), "name")
+	first, second := concurrency.NewElection(f.grantLease(time.Minute), "name"),
+		concurrency.NewElection(f.grantLease(time.Minute), "name")
 	if _, err := first.Proclaim(f.ctx, []byte("early")); !errors.Is(err, concurrency.ErrNotHeld) {
 		t.Errorf("Proclaim before Campaign returned %v, expected ErrNotHeld", err)
 	}

@@ -80,7 +80,8 @@ func ObserveLeaders(ctx context.Context, observer *client.Client, name string) i
 			if errors.Is(err, ErrNoLeader) {
 				watched, err = kv.Prefix(name+"/"), nil
 			} else if err == nil && leader.ModRevision != yieldedRevision {
-				if yieldedRevision = leader.ModRevision; !yield(leader, nil) {
+				yieldedRevision = leader.ModRevision
+				if !yield(leader, nil) {
 					return
 				}
 			}

@@ -78,8 +78,8 @@ func reserveKey(lease *client.Lease, key string) (_ *entry, isReserved bool) {
 	return e, true
 }
 
-// reserveEntry reserves the first key from firstIndex on that no contender uses. It waits for one that is being deleted,
-// so repeated attempts during an outage do not accumulate transactions in the background.
+// reserveEntry reserves the first key from firstIndex on that no contender uses. It waits for one that is being
+// deleted, so repeated attempts during an outage do not accumulate transactions in the background.
 func (c *claim) reserveEntry(ctx context.Context, firstIndex int) (*entry, error) {
 	lifetime := c.lease.GetLifetime()
 	for index := firstIndex; ctx.Err() == nil && lifetime.Err() == nil; {
@@ -102,10 +102,12 @@ func (c *claim) reserveEntry(ctx context.Context, firstIndex int) (*entry, error
 	return nil, ctx.Err()
 }
 
-// createKey writes the key if absent has none. If that fails, it releases e. The last result is the oldest key of queue.
-// ctx ends only the repetition after an unknown outcome; a transaction always runs to completion.
+// createKey writes the key if absent has none. If that fails, it releases e. The last result is the oldest key of
+// queue. ctx ends only the repetition after an unknown outcome; a transaction always runs to completion.
 func (e *entry) createKey(ctx context.Context, absent, queue kv.KeyRange, value []byte) txnOutcome {
-	readOldest := kv.Op{Range: &kv.RangeRequest{Keys: queue, SortBy: kv.FieldCreateRevision, Limit: 1, KeysOnly: true, SkipCount: true}}
+	readOldest := kv.Op{
+		Range: &kv.RangeRequest{Keys: queue, SortBy: kv.FieldCreateRevision, Limit: 1, KeysOnly: true, SkipCount: true},
+	}
 	txn := &kv.TxnRequest{
 		If:   []kv.Compare{compareCreateRevision(absent, 0)},
 		Then: []kv.Op{{Put: &kv.PutRequest{Key: e.key.Key, Value: value, Lease: e.lease.GetID()}}, readOldest},
@@ -215,7 +217,8 @@ func (e *entry) buildDelete(condition kv.Compare) *kv.TxnRequest {
 	return &kv.TxnRequest{If: []kv.Compare{condition}, Then: []kv.Op{{Delete: &kv.DeleteRequest{Keys: e.key}}}}
 }
 
-// executeUntilResolved repeats a deletion after each unknown outcome. It gives up if the lease ends, which deletes the key too.
+// executeUntilResolved repeats a deletion after each unknown outcome. It gives up if the lease ends, which deletes the
+// key too.
 func (e *entry) executeUntilResolved(deletion *kv.TxnRequest) txnOutcome {
 	for {
 		outcome := e.executeTxn(deletion)
@@ -230,7 +233,8 @@ func (e *entry) executeUntilResolved(deletion *kv.TxnRequest) txnOutcome {
 func (e *entry) executeTxn(txn *kv.TxnRequest) txnOutcome {
 	// A key that is attached to a later lease with the same ID would outlast this one.
 	expected := &kv.LeaseGrant{ID: e.lease.GetID(), GrantID: leaseinfo.Get(e.lease.GetLifetime()).GrantID}
-	response, err := e.lease.GetClient().Do(context.Background(), &kv.Request{Op: kv.Op{Txn: txn}, ExpectedLease: expected})
+	response, err := e.lease.GetClient().Do(context.Background(),
+		&kv.Request{Op: kv.Op{Txn: txn}, ExpectedLease: expected})
 	if err != nil {
 		return txnOutcome{err: err}
 	}

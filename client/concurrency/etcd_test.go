@@ -16,7 +16,9 @@ import (
 
 func TestLockContendsWithEtcdMutex(t *testing.T) {
 	f := newFixture(t)
-	etcd, err := clientv3.New(clientv3.Config{Endpoints: f.site.GetConfig().Clusters[clienttest.Source].Endpoints, Context: f.ctx})
+	etcd, err := clientv3.New(clientv3.Config{
+		Endpoints: f.site.GetConfig().Clusters[clienttest.Source].Endpoints, Context: f.ctx,
+	})
 	testsupport.RequireNoError(t, err)
 	defer etcd.Close()
 	session, err := etcdconcurrency.NewSession(etcd)

@@ -29,7 +29,8 @@ func (f fixture) receiveError(result <-chan error) error {
 // discardNextReply executes the next write, calls onExecuted, and answers with an unknown outcome.
 func (f fixture) discardNextReply(onExecuted func()) {
 	var hasDiscarded atomic.Bool
-	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute func() (*kv.Response, error)) (*kv.Response, error) {
 		response, err := execute()
 		if request.IsWrite() && !hasDiscarded.Swap(true) {
 			onExecuted()
@@ -61,7 +62,8 @@ func TestHoldEndsWithItsKey(t *testing.T) {
 			setLagging(false)
 			clienttest.WaitUntil(t, "the hold has ended", func() bool { return lost.Err() != nil })
 			if !errors.Is(lost.Err(), concurrency.ErrNotHeld) || kept.Err() != nil {
-				t.Errorf("Err is %v for the lost key and %v for the other; expected ErrNotHeld and nil", lost.Err(), kept.Err())
+				t.Errorf("Err is %v for the lost key and %v for the other; expected ErrNotHeld and nil", lost.Err(),
+					kept.Err())
 			}
 		})
 	}
@@ -69,7 +71,8 @@ func TestHoldEndsWithItsKey(t *testing.T) {
 
 func TestHoldWithALostKeyEndsBeforeTheNextBegins(t *testing.T) {
 	f := newFixture(t)
-	first, second := concurrency.NewLock(f.grantLease(time.Hour), "name"), concurrency.NewLock(f.grantLease(time.Hour), "name")
+	first, second := concurrency.NewLock(f.grantLease(time.Hour), "name"),
+		concurrency.NewLock(f.grantLease(time.Hour), "name")
 	f.site.SetFaults(clienttest.Source, clienttest.Faults{Lagging: true})
 	f.site.SetFaults(clienttest.Target, clienttest.Faults{Lagging: true})
 	f.requireRevision(first.TryLock(f.ctx))
@@ -109,7 +112,8 @@ func TestReleaseWithAnUnknownOutcomeIsRepeated(t *testing.T) {
 	lock := concurrency.NewLock(f.grantLease(time.Hour), "name")
 	token := f.requireRevision(lock.Lock(f.ctx))
 	var hasFailed atomic.Bool
-	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request,
+		execute func() (*kv.Response, error)) (*kv.Response, error) {
 		if !hasFailed.Swap(true) {
 			return nil, kv.ErrUnknownOutcome
 		}
@@ -125,7 +129,8 @@ func TestReleasedKeyThatARestoreRevivesIsReplaced(t *testing.T) {
 	lock := concurrency.NewLock(f.grantLease(time.Hour), "name")
 	revived := f.requireRevision(lock.Lock(f.ctx))
 	// The release is acknowledged and lost.
-	f.site.SetInterceptor(func(context.Context, *clienttest.Node, *kv.Request, func() (*kv.Response, error)) (*kv.Response, error) {
+	f.site.SetInterceptor(func(context.Context, *clienttest.Node, *kv.Request,
+		func() (*kv.Response, error)) (*kv.Response, error) {
 		return &kv.Response{Revision: revived, Result: kv.OpResult{Txn: &kv.TxnResponse{Succeeded: true}}}, nil
 	})
 	f.requireRevision(lock.Unlock(f.ctx))
@@ -145,13 +150,16 @@ func TestKeyOfAnotherUserOfTheLeaseIDIsKept(t *testing.T) {
 		foreign := f.requireRevision(lease.GetClient().PutWithLease(f.ctx, key, nil, lease.GetID()))
 		for _, prepare := range []func(){func() {}, func() { f.discardNextReply(func() {}) }} {
 			prepare()
-			if _, err := lock.TryLock(f.ctx); !errors.Is(err, concurrency.ErrLocked) || f.site.GetRevision() != foreign {
-				t.Fatalf("TryLock returned %v at revision %d, expected ErrLocked at %d", err, f.site.GetRevision(), foreign)
+			if _, err := lock.TryLock(f.ctx); !errors.Is(err, concurrency.ErrLocked) ||
+				f.site.GetRevision() != foreign {
+				t.Fatalf("TryLock returned %v at revision %d, expected ErrLocked at %d", err, f.site.GetRevision(),
+					foreign)
 			}
 		}
 		result := startLocking(f.ctx, lock)
 		f.waitForRevision(foreign + 1)
-		if lock.FencingToken() != 0 || f.site.Execute(&kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey(key)}}}) != foreign+2 {
+		if lock.FencingToken() != 0 ||
+			f.site.Execute(&kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey(key)}}}) != foreign+2 {
 			t.Fatalf("Lock has not queued behind key %q", key)
 		}
 		f.requireRevision(0, f.receiveError(result))
@@ -164,7 +172,8 @@ func TestKeyOfAnotherUserOfTheLeaseIDIsKept(t *testing.T) {
 // replaceNextRequest executes requests in place of the next request, and answers that with an unknown outcome.
 func (f fixture) replaceNextRequest(requests ...*kv.Request) {
 	var hasReplaced atomic.Bool
-	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, _ *kv.Request,
+		execute func() (*kv.Response, error)) (*kv.Response, error) {
 		if hasReplaced.Swap(true) {
 			return execute()
 		}
@@ -198,8 +207,10 @@ func TestUnknownOutcomeSparesTheCandidateOfALaterLease(t *testing.T) {
 		&kv.Request{Grant: &kv.GrantRequest{ID: lease.GetID(), TTLSeconds: 3600}},
 		buildPut(formatStockKey(lease), "equal", lease),
 	)
-	if _, err := election.Campaign(f.ctx, []byte("equal")); !errors.Is(err, kv.ErrLeaseNotFound) || f.site.GetRevision() != foreignToken {
-		t.Errorf("Campaign returned %v at revision %d, expected ErrLeaseNotFound at %d", err, f.site.GetRevision(), foreignToken)
+	if _, err := election.Campaign(f.ctx, []byte("equal")); !errors.Is(err, kv.ErrLeaseNotFound) ||
+		f.site.GetRevision() != foreignToken {
+		t.Errorf("Campaign returned %v at revision %d, expected ErrLeaseNotFound at %d", err, f.site.GetRevision(),
+			foreignToken)
 	}
 }
 
@@ -220,7 +231,8 @@ func TestReplacementOfAnOwnKeyRenewsNoLease(t *testing.T) {
 	f.requireRevision(0, err)
 	var hasDiscarded atomic.Bool
 	var renewalCount atomic.Int64
-	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute func() (*kv.Response, error)) (*kv.Response, error) {
 		response, err := execute()
 		if request.Renew != nil {
 			renewalCount.Add(1)
@@ -231,8 +243,10 @@ func TestReplacementOfAnOwnKeyRenewsNoLease(t *testing.T) {
 	})
 	// The key is created, deleted, and created again.
 	expected := f.site.GetRevision() + 3
-	if token := f.requireRevision(concurrency.NewElection(lease, "name").Campaign(f.ctx, nil)); token != expected || renewalCount.Load() != 0 {
-		t.Errorf("Campaign returned token %d after %d renewals, expected %d after none", token, renewalCount.Load(), expected)
+	if token := f.requireRevision(concurrency.NewElection(lease, "name").Campaign(f.ctx, nil)); token != expected ||
+		renewalCount.Load() != 0 {
+		t.Errorf("Campaign returned token %d after %d renewals, expected %d after none", token, renewalCount.Load(),
+			expected)
 	}
 }
 
@@ -241,7 +255,8 @@ func TestLockFailsAtTheLeaseEndWithoutANode(t *testing.T) {
 	token := f.requireRevision(concurrency.NewLock(f.grantLease(time.Hour), "name").Lock(f.ctx))
 	lease := f.grantLease(time.Hour)
 	var isWaiting atomic.Bool
-	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute func() (*kv.Response, error)) (*kv.Response, error) {
 		if request.IsWrite() && !isWaiting.Load() {
 			return execute()
 		}
@@ -297,7 +312,8 @@ func TestSharedLockKeepsALostAcquisitionUntilItsRelease(t *testing.T) {
 		t.Errorf("the first Unlock returned %v, expected ErrNotHeld", err)
 	}
 	if err := f.receiveError(result); err != nil || lock.Err() != nil || lock.FencingToken() != token+1 {
-		t.Errorf("the second Lock returned %v, with Err %v and token %d after %d", err, lock.Err(), lock.FencingToken(), token)
+		t.Errorf("the second Lock returned %v, with Err %v and token %d after %d", err, lock.Err(), lock.FencingToken(),
+			token)
 	}
 }
 
@@ -327,11 +343,13 @@ func TestCampaignAfterAFailedProclaimWinsAgain(t *testing.T) {
 		t.Fatalf("Proclaim returned %v, expected ErrNotHeld", err)
 	}
 	if next := f.requireRevision(election.Campaign(f.ctx, nil)); next <= token || election.GetKey() != key {
-		t.Errorf("the second Campaign has token %d and key %q, expected a token above %d and %q", next, election.GetKey(), token, key)
+		t.Errorf("the second Campaign has token %d and key %q, expected a token above %d and %q", next,
+			election.GetKey(), token, key)
 	}
 	f.requireRevision(election.Proclaim(f.ctx, nil))
 	f.requireRevision(election.Resign(f.ctx))
-	if _, _, err := concurrency.GetLeader(f.ctx, f.grantLease(time.Hour).GetClient(), "name"); !errors.Is(err, concurrency.ErrNoLeader) {
+	if _, _, err := concurrency.GetLeader(f.ctx, f.grantLease(time.Hour).GetClient(), "name"); !errors.Is(err,
+		concurrency.ErrNoLeader) {
 		t.Errorf("GetLeader returned %v after the Resign, expected ErrNoLeader", err)
 	}
 }
@@ -344,7 +362,8 @@ func TestUnknownOutcomeSparesAStockCandidateWithTheSameLeaseAndValue(t *testing.
 	go func() { _, _ = concurrency.NewElection(lease, "name").Campaign(f.ctx, []byte("equal")) }()
 	clienttest.WaitUntil(t, "Campaign has written", func() bool { return f.site.GetRevision() > stockToken })
 	if leader, _, err := concurrency.GetLeader(f.ctx, lease.GetClient(), "name"); leader.CreateRevision != stockToken {
-		t.Errorf("GetLeader returned token %d and %v; the stock candidate's token is %d", leader.CreateRevision, err, stockToken)
+		t.Errorf("GetLeader returned token %d and %v; the stock candidate's token is %d", leader.CreateRevision, err,
+			stockToken)
 	}
 }
 
@@ -361,7 +380,8 @@ func TestHoldEndsWhenARestoreRevivesItsPredecessor(t *testing.T) {
 	}
 	// In the history that is lost, the successor reads that its predecessor is gone.
 	setLagging(true)
-	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+	f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+		execute func() (*kv.Response, error)) (*kv.Response, error) {
 		response, err := execute()
 		if err == nil && request.Op.Txn != nil && !request.IsWrite() {
 			response.Result.Txn.Results[0].Range.KVs = nil
@@ -375,7 +395,9 @@ func TestHoldEndsWhenARestoreRevivesItsPredecessor(t *testing.T) {
 	f.site.Execute(&kv.Request{Compact: &kv.CompactRequest{Revision: f.site.Put("other", "2")}})
 	f.site.TrimHistory()
 	setLagging(false)
-	clienttest.WaitUntil(t, "the hold has ended", func() bool { return errors.Is(successor.Err(), concurrency.ErrNotHeld) })
+	clienttest.WaitUntil(t, "the hold has ended", func() bool {
+		return errors.Is(successor.Err(), concurrency.ErrNotHeld)
+	})
 	clienttest.WaitUntil(t, "the guard fails", func() bool {
 		result, _, err := lease.GetClient().Txn(f.ctx, &kv.TxnRequest{If: []kv.Compare{guard}})
 		return err == nil && !result.Succeeded
@@ -389,7 +411,8 @@ func TestAcquisitionWaitsOutTheLockDelay(t *testing.T) {
 	startDelay := func(delay time.Duration) {
 		refusalCount.Store(0)
 		end := time.Now().Add(delay)
-		f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+		f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+			execute func() (*kv.Response, error)) (*kv.Response, error) {
 			if remaining := time.Until(end); remaining > 0 && request.IsWrite() {
 				refusalCount.Add(1)
 				return nil, &kv.Error{Code: kv.CodeLockDelay, Message: "lock delay", RetryAfter: remaining}
@@ -412,7 +435,8 @@ func TestAcquisitionWaitsOutTheLockDelay(t *testing.T) {
 	}
 	for _, acquire := range []func(context.Context) (kv.Revision, error){lock.Lock, campaign} {
 		startDelay(500 * time.Millisecond)
-		if f.requireRevision(acquire(f.ctx)); refusalCount.Load() > 1 {
+		f.requireRevision(acquire(f.ctx))
+		if refusalCount.Load() > 1 {
 			t.Errorf("the acquisition was refused %d times, expected it to wait for RetryAfter", refusalCount.Load())
 		}
 	}

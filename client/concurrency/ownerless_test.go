@@ -32,7 +32,8 @@ func TestAcquisitionInFlightUsesNoLaterLease(t *testing.T) {
 	f := newFixture(t)
 	for name, acquire := range acquireMethods {
 		lease, revision := f.grantChosenID(), f.site.GetRevision()
-		f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error) {
+		f.site.SetInterceptor(func(_ context.Context, _ *clienttest.Node, request *kv.Request,
+			execute func() (*kv.Response, error)) (*kv.Response, error) {
 			if request.Renew != nil {
 				t.Errorf("%s sent a renewal", name)
 			}
@@ -41,16 +42,20 @@ func TestAcquisitionInFlightUsesNoLaterLease(t *testing.T) {
 			}
 			return execute()
 		})
-		if _, err := acquire(concurrency.NewLock(lease, name), f.ctx); !errors.Is(err, kv.ErrLeaseNotFound) || f.site.GetRevision() != revision {
-			t.Errorf("%s returned %v at revision %d, expected ErrLeaseNotFound at %d", name, err, f.site.GetRevision(), revision)
+		if _, err := acquire(concurrency.NewLock(lease, name), f.ctx); !errors.Is(err, kv.ErrLeaseNotFound) ||
+			f.site.GetRevision() != revision {
+			t.Errorf("%s returned %v at revision %d, expected ErrLeaseNotFound at %d", name, err, f.site.GetRevision(),
+				revision)
 		}
 	}
 }
 
 // loseRelease acknowledges the Unlock of lock without executing it.
 func (f fixture) loseRelease(lock *concurrency.Lock) {
-	f.site.SetInterceptor(func(context.Context, *clienttest.Node, *kv.Request, func() (*kv.Response, error)) (*kv.Response, error) {
-		return &kv.Response{Revision: f.site.GetRevision(), Result: kv.OpResult{Txn: &kv.TxnResponse{Succeeded: true}}}, nil
+	f.site.SetInterceptor(func(context.Context, *clienttest.Node, *kv.Request,
+		func() (*kv.Response, error)) (*kv.Response, error) {
+		return &kv.Response{Revision: f.site.GetRevision(), Result: kv.OpResult{Txn: &kv.TxnResponse{Succeeded: true}}},
+			nil
 	})
 	f.requireRevision(lock.Unlock(f.ctx))
 	f.site.SetInterceptor(nil)
@@ -83,7 +88,8 @@ func TestReleaseOfALostKeyDeletesTheRevivedOne(t *testing.T) {
 	f.loseRelease(lock)
 	// The next acquisition is acknowledged and lost too.
 	lostToken := f.site.Put("other", "value")
-	f.site.SetInterceptor(func(context.Context, *clienttest.Node, *kv.Request, func() (*kv.Response, error)) (*kv.Response, error) {
+	f.site.SetInterceptor(func(context.Context, *clienttest.Node, *kv.Request,
+		func() (*kv.Response, error)) (*kv.Response, error) {
 		return &kv.Response{Revision: lostToken, Result: kv.OpResult{Txn: &kv.TxnResponse{Succeeded: true}}}, nil
 	})
 	f.requireRevision(lock.TryLock(f.ctx))

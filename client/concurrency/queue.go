@@ -62,7 +62,9 @@ func (c *claim) joinQueue(ctx context.Context, e *entry, value []byte) error {
 		return errForeignKey
 	}
 	if !created.hasSucceeded() {
-		return cmp.Or(created.err, error(kv.NewError(kv.CodeLeaseNotFound, "key %q exists, and its lease ended before it could be replaced", e.key.Key)))
+		return cmp.Or(created.err,
+			error(kv.NewError(kv.CodeLeaseNotFound, "key %q exists, and its lease ended before it could be replaced",
+				e.key.Key)))
 	}
 	err := c.waitUntilFirst(ctx, e, created.getOldestKey().CreateRevision == e.token)
 	if err != nil {
@@ -86,7 +88,8 @@ func (c *claim) readPredecessor(ctx context.Context, e *entry) (*kv.TxnResponse,
 func (c *claim) waitUntilFirst(ctx context.Context, e *entry, isFirst bool) error {
 	for seenRevision := e.token; ; {
 		if isFirst {
-			if validity := c.lease.GetValidity(); c.lease.Err() == nil && validity.Err() == nil && c.beginHold(validity, e, seenRevision) {
+			if validity := c.lease.GetValidity(); c.lease.Err() == nil && validity.Err() == nil &&
+				c.beginHold(validity, e, seenRevision) {
 				return nil
 			}
 			if err := c.waitForRelease(ctx, false); err != nil {
@@ -101,14 +104,17 @@ func (c *claim) waitUntilFirst(ctx context.Context, e *entry, isFirst bool) erro
 			return err
 		}
 		if !result.Succeeded {
-			return kv.NewError(kv.CodeLeaseNotFound, "key %q was deleted while it waited: its lease has ended, or another client deleted it", e.key.Key)
+			return kv.NewError(kv.CodeLeaseNotFound,
+				"key %q was deleted while it waited: its lease has ended, or another client deleted it", e.key.Key)
 		}
 		seenRevision = revision
 		predecessors := result.Results[0].Range.KVs
-		if isFirst = len(predecessors) == 0; isFirst || c.deleteRevivedKey(ctx, predecessors[0].Key) {
+		isFirst = len(predecessors) == 0
+		if isFirst || c.deleteRevivedKey(ctx, predecessors[0].Key) {
 			continue
 		}
-		err = waitForEvent(ctx, c.client, kv.KeyRange{Key: predecessors[0].Key}, client.WatchOptions{StartRevision: revision + 1, SkipPuts: true})
+		err = waitForEvent(ctx, c.client, kv.KeyRange{Key: predecessors[0].Key},
+			client.WatchOptions{StartRevision: revision + 1, SkipPuts: true})
 		if err != nil {
 			return err
 		}

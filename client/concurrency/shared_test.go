@@ -36,8 +36,10 @@ func TestFormerLeadershipSparesTheNextOfASharedElection(t *testing.T) {
 		}
 	}
 	leader, _, err := concurrency.GetLeader(f.ctx, lease.GetClient(), "name")
-	if err != nil || next.Err() != nil || leader.CreateRevision != next.FencingToken() || string(leader.Value) != "next" {
-		t.Errorf("the leader is %+v with error %v, and Err is %v; expected the next leadership", leader, err, next.Err())
+	if err != nil || next.Err() != nil || leader.CreateRevision != next.FencingToken() ||
+		string(leader.Value) != "next" {
+		t.Errorf("the leader is %+v with error %v, and Err is %v; expected the next leadership", leader, err,
+			next.Err())
 	}
 	f.requireRevision(next.Proclaim(f.ctx, []byte("updated")))
 	f.requireRevision(next.Release(f.ctx))

@@ -41,7 +41,8 @@ type Summary struct {
 	Alarms            []string `json:"alarms,omitempty"`
 }
 
-// Archive is an open backup that has passed every check. It holds the keys of its events in memory, and none of their values.
+// Archive is an open backup that has passed every check. It holds the keys of its events in memory, and none of their
+// values.
 type Archive struct {
 	Summary
 	// modifiedAt is the modification time of the backup's files.
@@ -114,7 +115,8 @@ func (a *Archive) readFile() error {
 		// The file counts as one change, because sequence 0 is that of an empty cluster.
 		a.header.Position = replication.Position{Sequence: 1, Revision: a.Revision}
 	}
-	a.certain = a.header.Control.GetCopy(replication.Fingerprint{Position: a.header.Position, Digest: a.header.Digest}, a.header.Position).History
+	a.certain = a.header.Control.GetCopy(replication.Fingerprint{Position: a.header.Position, Digest: a.header.Digest},
+		a.header.Position).History
 	for event := range a.listLatest(a.Revision) {
 		a.KeyCount++
 		if event.isLeased {
@@ -136,7 +138,8 @@ func (a *Archive) readMetadata() error {
 	if err := version.CheckSupported("the backup", header.Control.FeatureVersion); err != nil {
 		return err
 	}
-	if header.Compaction < 0 || header.Compaction > a.reader.Compaction || header.LeaseClock < 0 || metadata.UnixMicroseconds < 0 {
+	if header.Compaction < 0 || header.Compaction > a.reader.Compaction || header.LeaseClock < 0 ||
+		metadata.UnixMicroseconds < 0 {
 		return newInvalidError("its metadata has the compaction revision %d, the lease clock %d and the time %d",
 			header.Compaction, header.LeaseClock, metadata.UnixMicroseconds)
 	}
@@ -151,7 +154,8 @@ func (a *Archive) readMetadata() error {
 func (a *Archive) readLeases() error {
 	return a.reader.ScanLeases(func(stored snapshot.Lease) error {
 		if stored.TTLSeconds > lease.MaxTTLSeconds || len(a.leases) == state.MaxLeaseCount {
-			return newInvalidError("lease %x has a TTL over %d s, or follows %d others", stored.ID, int64(lease.MaxTTLSeconds), state.MaxLeaseCount)
+			return newInvalidError("lease %x has a TTL over %d s, or follows %d others", stored.ID,
+				int64(lease.MaxTTLSeconds), state.MaxLeaseCount)
 		}
 		var extension replication.Lease
 		if stored.Extension != nil {
@@ -159,24 +163,28 @@ func (a *Archive) readLeases() error {
 				return newInvalidError("lease %x cannot be decoded: %v", stored.ID, err)
 			}
 		}
-		a.leases = append(a.leases, replication.Lease{ID: stored.ID, TTLSeconds: stored.TTLSeconds, Group: extension.Group, GrantID: extension.GrantID})
+		a.leases = append(a.leases, replication.Lease{
+			ID: stored.ID, TTLSeconds: stored.TTLSeconds, Group: extension.Group, GrantID: extension.GrantID,
+		})
 		a.LeaseCount, a.LongestTTLSeconds = a.LeaseCount+1, max(a.LongestTTLSeconds, stored.TTLSeconds)
 		return nil
 	})
 }
 
-// getHistoryFloor returns the revision after which the file has every event.
-func (a *Archive) getHistoryFloor() kv.Revision { return max(1, a.Compaction-1) }
+// getHistoryLowerBound returns the revision after which the file has every event.
+func (a *Archive) getHistoryLowerBound() kv.Revision { return max(1, a.Compaction-1) }
 
 func (a *Archive) readEvents() error {
-	a.Revision = a.getHistoryFloor()
+	a.Revision = a.getHistoryLowerBound()
 	err := a.reader.ScanEvents(func(event *kv.Event, location snapshot.Location) error {
 		pair := &event.KV
 		if size := len(pair.Key) + len(pair.Value); size > kv.MaxRequestBytes {
-			return fmt.Errorf("key %.64q has %d bytes at revision %d; the limit is %d", pair.Key, size, pair.ModRevision, kv.MaxRequestBytes)
+			return fmt.Errorf("key %.64q has %d bytes at revision %d; the limit is %d", pair.Key, size,
+				pair.ModRevision, kv.MaxRequestBytes)
 		}
 		a.events = append(a.events, indexedEvent{
-			location: location, revision: pair.ModRevision, hash: mvcc.HashKeyValue(pair), keyOffset: len(a.keys), keyBytes: uint32(len(pair.Key)),
+			location: location, revision: pair.ModRevision, hash: mvcc.HashKeyValue(pair), keyOffset: len(a.keys),
+			keyBytes: uint32(len(pair.Key)),
 			isDelete: event.Type == kv.EventDelete, isLeased: pair.Lease != 0,
 		})
 		a.keys = append(a.keys, pair.Key...)
@@ -191,7 +199,8 @@ func (a *Archive) readEvents() error {
 		return newInvalidError("it ends at revision %d, but its metadata states %d", a.Revision, stated)
 	}
 	sortInParallel(a.events, func(first, second indexedEvent) int {
-		return cmp.Or(bytes.Compare(a.getKey(&first), a.getKey(&second)), cmp.Compare(first.keyOffset, second.keyOffset))
+		return cmp.Or(bytes.Compare(a.getKey(&first), a.getKey(&second)),
+			cmp.Compare(first.keyOffset, second.keyOffset))
 	}, runtime.GOMAXPROCS(0))
 	return nil
 }
@@ -205,10 +214,11 @@ func (a *Archive) skipTo(revision kv.Revision) error {
 		return fmt.Errorf("its revisions have over %d gaps; compact the history and save another", maxGapCount)
 	}
 	gap := replication.Gap{From: a.Revision, To: revision}
-	// The cluster's own gap may begin before the history floor, and tells which revisions are uncertain.
+	// The cluster's own gap may begin before the history lower bound, and tells which revisions are uncertain.
 	stated := a.header.Gaps[:min(len(a.header.Gaps), maxGapCount)]
 	if index := slices.IndexFunc(stated, func(other replication.Gap) bool { return other.To > gap.From }); index >= 0 {
-		if gap.FirstUncertain = stated[index].FirstUncertain; gap.From == a.getHistoryFloor() {
+		gap.FirstUncertain = stated[index].FirstUncertain
+		if gap.From == a.getHistoryLowerBound() {
 			gap.From = min(gap.From, stated[index].From)
 		}
 	}
@@ -229,7 +239,8 @@ func (a *Archive) listLatest(revision kv.Revision) func(yield func(*indexedEvent
 				continue
 			}
 			if index+1 < len(a.events) {
-				if next := &a.events[index+1]; next.revision <= revision && bytes.Equal(a.getKey(next), a.getKey(event)) {
+				if next := &a.events[index+1]; next.revision <= revision &&
+					bytes.Equal(a.getKey(next), a.getKey(event)) {
 					continue
 				}
 			}

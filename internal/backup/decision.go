@@ -19,8 +19,8 @@ import (
 const (
 	// maxClockSpread is the most that the clocks of the nodes and of this process may differ.
 	maxClockSpread = 5 * time.Second
-	// minJumpLength separates the revisions of a restore from those of its backup, even if no time has passed.
-	minJumpLength = 1 << 16
+	// minBumpLength separates the revisions of a restore from those of its backup, even if no time has passed.
+	minBumpLength = 1 << 16
 )
 
 // errNoAnswer marks a refusal that may end by itself, as a cluster forms.
@@ -31,7 +31,8 @@ type Options struct {
 	// Cluster is the expected name of the empty cluster, or "" for any. IsTarget is its role in the plan.
 	Cluster  kv.ClusterName
 	IsTarget bool
-	// Other names the site's other cluster, or is "" if there is none. IsOtherDestroyed states that it will never run with its data again.
+	// Other names the site's other cluster, or is "" if there is none. IsOtherDestroyed states that it will never run
+	// with its data again.
 	Other            kv.ClusterName
 	IsOtherDestroyed bool
 	// RecordedEpoch is the orchestrator's, or 0.
@@ -66,19 +67,27 @@ func decideRestore(a *Archive, options *Options, seen observation) (*decision, e
 	}
 	takenAt := cmp.Or(options.BackupTime, a.TakenAt)
 	if earliest := cmp.Or(takenAt, a.modifiedAt.Add(-maxClockSpread)); now.Before(earliest) {
-		return nil, fmt.Errorf("the clocks read %s, which precedes the backup of %s; correct the clocks, or pass --backup-time if the backup's time is wrong",
-			now.UTC().Format(time.RFC3339), cmp.Or(takenAt, a.modifiedAt).UTC().Format(time.RFC3339))
+		return nil,
+			fmt.Errorf("the clocks read %s, which precedes the backup of %s; correct the clocks, or pass "+
+				"--backup-time if the backup's time is wrong",
+				now.UTC().Format(time.RFC3339), cmp.Or(takenAt, a.modifiedAt).UTC().Format(time.RFC3339))
 	}
 	var parity replication.Epoch
 	if options.IsTarget {
 		parity = 1
 	}
-	highestEpoch := max(a.Epoch, a.header.Control.LaterEpoch, other.Control.Configuration.Epoch, other.Control.LaterEpoch, options.RecordedEpoch)
+	highestEpoch := max(a.Epoch, a.header.Control.LaterEpoch, other.Control.Configuration.Epoch,
+		other.Control.LaterEpoch, options.RecordedEpoch)
 	chosen := &decision{
-		configuration: replication.Configuration{Epoch: replication.GetOverrideEpoch(now, highestEpoch, parity), Primary: own.Cluster},
-		keyspace:      cmp.Or(a.Keyspace, kv.KeyspaceID(1+rand.Uint64N(math.MaxUint64))),
-		seedID:        1 + max(replication.SeedID(now.UnixMilli()), own.Control.Link.SeedID, other.Control.Link.SeedID, a.header.Control.Link.SeedID),
-		record:        replication.RestoreRecord{UnixMicroseconds: now.UnixMicro(), BackupRevision: a.Revision, IsImport: options.IsImport},
+		configuration: replication.Configuration{
+			Epoch: replication.GetOverrideEpoch(now, highestEpoch, parity), Primary: own.Cluster,
+		},
+		keyspace: cmp.Or(a.Keyspace, kv.KeyspaceID(1+rand.Uint64N(math.MaxUint64))),
+		seedID: 1 + max(replication.SeedID(now.UnixMilli()), own.Control.Link.SeedID, other.Control.Link.SeedID,
+			a.header.Control.Link.SeedID),
+		record: replication.RestoreRecord{
+			UnixMicroseconds: now.UnixMicro(), BackupRevision: a.Revision, IsImport: options.IsImport,
+		},
 	}
 	if !takenAt.IsZero() {
 		chosen.record.BackupUnixMicroseconds = takenAt.UnixMicro()
@@ -89,30 +98,36 @@ func decideRestore(a *Archive, options *Options, seen observation) (*decision, e
 	if chosen.longestTTL, err = getLongestTTL(a, options.LongestTTL); err != nil {
 		return nil, err
 	}
-	chosen.jump, err = getJump(a.Revision, takenAt, now)
-	chosen.jump = max(chosen.jump, other.Position.Revision+minJumpLength)
+	chosen.bump, err = getBump(a.Revision, takenAt, now)
+	chosen.bump = max(chosen.bump, other.Position.Revision+minBumpLength)
 	return chosen, err
 }
 
-// getJump returns a revision above all those of the history that continued from revision at takenAt, which may be unknown.
-// That history assigned less than one each microsecond, and its own jumps followed the same rule or went to the clock.
-func getJump(revision kv.Revision, takenAt, now time.Time) (kv.Revision, error) {
+// getBump returns a revision above all those of the history that continued from revision at takenAt, which may be
+// unknown. That history assigned less than one each microsecond, and its own revision bumps followed the same rule or
+// went to the clock.
+func getBump(revision kv.Revision, takenAt, now time.Time) (kv.Revision, error) {
 	clock := kv.Revision(now.UnixMicro())
 	if !takenAt.IsZero() {
-		return max(clock, revision+max(minJumpLength, clock-kv.Revision(takenAt.UnixMicro()))), nil
+		return max(clock, revision+max(minBumpLength, clock-kv.Revision(takenAt.UnixMicro()))), nil
 	}
 	if revision > clock {
-		return 0, fmt.Errorf("the clocks read %s, which precedes the backup: its revision %d is the time %s; correct the clocks, or, if an earlier clock was wrong, "+
-			"pass --backup-time", now.UTC().Format(time.RFC3339), revision, time.UnixMicro(int64(revision)).UTC().Format(time.RFC3339))
+		return 0,
+			fmt.Errorf("the clocks read %s, which precedes the backup: its revision %d is the time %s; correct the "+
+				"clocks, or, if an earlier clock was wrong, "+
+				"pass --backup-time", now.UTC().Format(time.RFC3339), revision,
+				time.UnixMicro(int64(revision)).UTC().Format(time.RFC3339))
 	}
-	return max(clock, revision+minJumpLength), nil
+	return max(clock, revision+minBumpLength), nil
 }
 
 func getLongestTTL(a *Archive, stated time.Duration) (time.Duration, error) {
 	longestTTL := cmp.Or(stated, replication.DefaultLongestTTL)
 	if time.Duration(a.LongestTTLSeconds)*time.Second > longestTTL {
-		return 0, fmt.Errorf("the backup has a lease with a TTL of %d s, but --longest-ttl is %v; pass the longest TTL that any client uses, at least %ds",
-			a.LongestTTLSeconds, longestTTL, a.LongestTTLSeconds)
+		return 0,
+			fmt.Errorf("the backup has a lease with a TTL of %d s, but --longest-ttl is %v; pass the longest TTL "+
+				"that any client uses, at least %ds",
+				a.LongestTTLSeconds, longestTTL, a.LongestTTLSeconds)
 	}
 	return longestTTL, nil
 }
@@ -128,8 +143,9 @@ func getAgreedTime(now time.Time, nodes cluster.View) (time.Time, error) {
 			latest = clock
 		}
 		if latest.Sub(earliest) > maxClockSpread {
-			return time.Time{}, fmt.Errorf("the clocks differ by over %v: node %s reads %s, and this machine %s; correct them",
-				maxClockSpread, node.Status.Node, clock.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
+			return time.Time{},
+				fmt.Errorf("the clocks differ by over %v: node %s reads %s, and this machine %s; correct them",
+					maxClockSpread, node.Status.Node, clock.UTC().Format(time.RFC3339), now.UTC().Format(time.RFC3339))
 		}
 	}
 	return latest, nil
@@ -138,69 +154,88 @@ func getAgreedTime(now time.Time, nodes cluster.View) (time.Time, error) {
 // checkEmpty returns the leader's status if nodes are all the nodes of one cluster that holds nothing.
 func checkEmpty(nodes cluster.View, expectedName kv.ClusterName) (*replication.Status, error) {
 	var names []string
-	for _, status := range nodes.GetFresh() {
+	for _, status := range nodes.GetRecent() {
 		switch control := &status.Control; {
 		case expectedName != "" && status.Cluster != expectedName:
-			return nil, fmt.Errorf("node %s belongs to cluster %s, expected %s", status.Node, status.Cluster, expectedName)
+			return nil, fmt.Errorf("node %s belongs to cluster %s, expected %s", status.Node, status.Cluster,
+				expectedName)
 		case !control.IsVacant():
-			return nil, fmt.Errorf("cluster %s already holds keyspace %d at revision %d; a restore needs nodes with empty data directories",
-				status.Cluster, control.Link.Keyspace, status.Position.Revision)
+			return nil,
+				fmt.Errorf("cluster %s already holds keyspace %d at revision %d; a restore needs nodes with empty "+
+					"data directories",
+					status.Cluster, control.Link.Keyspace, status.Position.Revision)
 		case status.BuildVersion < version.Current:
-			return nil, fmt.Errorf("node %s supports only feature version %d, expected %d; upgrade it", status.Node, status.BuildVersion, version.Current)
+			return nil, fmt.Errorf("node %s supports only feature version %d, expected %d; upgrade it", status.Node,
+				status.BuildVersion, version.Current)
 		case slices.Contains(names, status.Node):
 			return nil, fmt.Errorf("two endpoints lead to a node named %s", status.Node)
 		}
 		names = append(names, status.Node)
 	}
 	for _, node := range nodes.Nodes {
-		if !node.IsFresh() {
-			return nil, fmt.Errorf("%w from %s, and every node must run: %w", errNoAnswer, node.Address, cmp.Or(node.Err, node.DialErr, errors.New("timeout")))
+		if !node.IsRecent() {
+			return nil, fmt.Errorf("%w from %s, and every node must run: %w", errNoAnswer, node.Address,
+				cmp.Or(node.Err, node.DialErr, errors.New("timeout")))
 		}
 	}
 	leader, hasLeader := nodes.GetLeader()
-	for _, status := range nodes.GetFresh() {
-		if !hasLeader || status.Recovering || status.Instance != leader.Instance || len(status.ConnectedPeers) < len(names)-1 {
-			return nil, fmt.Errorf("%w: node %s has not formed a cluster with the others, and every node must run", errNoAnswer, status.Node)
+	for _, status := range nodes.GetRecent() {
+		if !hasLeader || status.Recovering || status.Instance != leader.Instance ||
+			len(status.ConnectedPeers) < len(names)-1 {
+			return nil, fmt.Errorf("%w: node %s has not formed a cluster with the others, and every node must run",
+				errNoAnswer, status.Node)
 		}
-		if index := slices.IndexFunc(status.ConnectedPeers, func(peer string) bool { return !slices.Contains(names, peer) }); index >= 0 {
-			return nil, fmt.Errorf("the endpoints omit node %s of cluster %s; list every node", status.ConnectedPeers[index], status.Cluster)
+		if index := slices.IndexFunc(status.ConnectedPeers, func(peer string) bool {
+			return !slices.Contains(names, peer)
+		}); index >= 0 {
+			return nil, fmt.Errorf("the endpoints omit node %s of cluster %s; list every node",
+				status.ConnectedPeers[index], status.Cluster)
 		}
 	}
 	return leader, nil
 }
 
-// checkOther passes if the other cluster is not the primary, and holds nothing that the backup lacks. It returns its status, or a zero one.
+// checkOther passes if the other cluster is not the primary, and holds nothing that the backup lacks. It returns its
+// status, or a zero one.
 func checkOther(a *Archive, options *Options, nodes cluster.View) (*replication.Status, error) {
 	status, isHealthy := nodes.GetLatest()
 	// A gateway that has inherited a node's address names no cluster.
-	fresh := slices.DeleteFunc(nodes.GetFresh(), func(node *replication.Status) bool { return node.Cluster == "" })
+	recent := slices.DeleteFunc(nodes.GetRecent(), func(node *replication.Status) bool { return node.Cluster == "" })
 	name := options.Other
-	if name == "" || options.IsOtherDestroyed && len(fresh) == 0 {
+	if name == "" || options.IsOtherDestroyed && len(recent) == 0 {
 		return &replication.Status{}, nil
 	}
-	if !isHealthy || status.Recovering || len(fresh) < nodes.GetQuorumSize() {
-		return nil, fmt.Errorf("%w from a quorum of cluster %s, which may be the primary (%d of its %d nodes answer); start it, "+
-			"or stop all its nodes for good and pass --destroyed %s", errNoAnswer, name, len(fresh), len(nodes.Nodes), quote.FormatShellWord(string(name)))
+	if !isHealthy || status.Recovering || len(recent) < nodes.GetQuorumSize() {
+		return nil, fmt.Errorf("%w from a quorum of cluster %s, which may be the primary "+
+			"(%d of its %d nodes answer); start it, or stop all its nodes for good and pass --destroyed %s",
+			errNoAnswer, name, len(recent), len(nodes.Nodes), quote.FormatShellWord(string(name)))
 	}
 	control := &status.Control
 	switch {
 	case status.Cluster != name:
 		return nil, fmt.Errorf("the endpoints of cluster %s lead to cluster %s", name, status.Cluster)
 	case control.ClaimsAuthority(name):
-		return nil, fmt.Errorf("cluster %s is the primary of epoch %d, and a restore would make a second one; `cutover seed` copies its data to an empty cluster",
-			name, control.Configuration.Epoch)
+		return nil,
+			fmt.Errorf("cluster %s is the primary of epoch %d, and a restore would make a second one; `cutover "+
+				"seed` copies its data to an empty cluster",
+				name, control.Configuration.Epoch)
 	case control.IsRestoring():
 		return nil, fmt.Errorf("cluster %s %s", name, replication.UnfinishedRestoreAdvice)
 	case !control.HoldsCopy():
 		return status, nil
 	case control.Link.Keyspace != a.Keyspace:
-		return nil, fmt.Errorf("cluster %s holds keyspace %d, which is not that of the backup", name, control.Link.Keyspace)
+		return nil, fmt.Errorf("cluster %s holds keyspace %d, which is not that of the backup", name,
+			control.Link.Keyspace)
 	}
 	if loss, found := status.GetCopy().FindLossByLineage(a.certain); found {
-		return nil, fmt.Errorf("cluster %s holds changes after revision %d, up to revision %d, that the backup lacks; `cutover recover --primary %[4]s` keeps them; "+
-			"to lose them, stop its nodes for good and pass --destroyed %[4]s", name, loss.After, loss.Through.Revision, quote.FormatShellWord(string(name)))
+		return nil,
+			fmt.Errorf("cluster %s holds changes after revision %d, up to revision %d, that the backup lacks; "+
+				"`cutover recover --primary %[4]s` keeps them; "+
+				"to lose them, stop its nodes for good and pass --destroyed %[4]s", name, loss.After,
+				loss.Through.Revision,
+				quote.FormatShellWord(string(name)))
 	}
-	for _, node := range fresh {
+	for _, node := range recent {
 		if node.BuildVersion < version.Version4 {
 			return nil, fmt.Errorf("node %s of cluster %s cannot be fenced: it supports only feature version %d, "+
 				"expected %d; upgrade it", node.Node, name, node.BuildVersion, version.Version4)

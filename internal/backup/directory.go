@@ -36,7 +36,8 @@ func OpenDirectory(ctx context.Context, path string) (*Archive, error) {
 	}
 	a := &Archive{file: file}
 	output := bufio.NewWriterSize(file, replication.PageBytes)
-	if err = cmp.Or(replayed.Image.WriteBackup(output, replication.BackupMetadata{Cluster: replayed.Cluster}, ctx.Err), output.Flush()); err == nil {
+	if err = cmp.Or(replayed.Image.WriteBackup(output, replication.BackupMetadata{Cluster: replayed.Cluster}, ctx.Err),
+		output.Flush()); err == nil {
 		err = a.readFile()
 	}
 	if err != nil {

@@ -24,8 +24,8 @@ type decision struct {
 	keyspace      kv.KeyspaceID
 	seedID        replication.SeedID
 	record        replication.RestoreRecord
-	// jump is above every revision of the lost history. It and longestTTL are 0 in an import.
-	jump       kv.Revision
+	// bump is above every revision of the lost history. It and longestTTL are 0 in an import.
+	bump       kv.Revision
 	longestTTL time.Duration
 }
 
@@ -34,25 +34,29 @@ type image struct {
 	archive *Archive
 	header  replication.Header
 	leases  []replication.Lease
-	// uncertain holds, in order, the keys' revisions that a lost history may have given to other writes. They get the numbers after jump.
+	// uncertain holds, in order, the keys' revisions that a lost history may have given to other writes. They get the
+	// numbers after bump.
 	uncertain []kv.Revision
-	jump      kv.Revision
+	bump      kv.Revision
 	// byteCount is a lower bound of the size of the database.
 	byteCount int64
 }
 
 func newImage(a *Archive, chosen *decision) (*image, error) {
-	i := &image{archive: a, jump: chosen.jump}
+	i := &image{archive: a, bump: chosen.bump}
 	previous, name, epoch := &a.header, chosen.configuration.Primary, chosen.configuration.Epoch
 	branch := replication.Branch{
-		ID: replication.BranchID(chosen.record.UnixMicroseconds), Parent: cmp.Or(a.certain.DroppedBranch, a.certain.Lineage.GetCurrent().ID),
-		Base: a.certain.Position, BaseDigest: a.certain.Digest, HasBaseDigest: true,
+		ID:     replication.BranchID(chosen.record.UnixMicroseconds),
+		Parent: cmp.Or(a.certain.DroppedBranch, a.certain.Lineage.GetCurrent().ID),
+		Base:   a.certain.Position, BaseDigest: a.certain.Digest, HasBaseDigest: true,
 	}
 	i.header = replication.Header{
 		Control: replication.Control{
-			Phase: replication.PhaseReady, Configuration: chosen.configuration, FeatureVersion: version.Current, Restore: chosen.record,
-			Link:   replication.Link{SeedID: chosen.seedID, Keyspace: chosen.keyspace},
-			Routes: previous.Control.Routes.Reset(name, epoch), Lineage: a.certain.Lineage.With(branch), LockDelayEnd: previous.Control.LockDelayEnd,
+			Phase: replication.PhaseReady, Configuration: chosen.configuration, FeatureVersion: version.Current,
+			Restore: chosen.record,
+			Link:    replication.Link{SeedID: chosen.seedID, Keyspace: chosen.keyspace},
+			Routes:  previous.Control.Routes.Reset(name, epoch), Lineage: a.certain.Lineage.With(branch),
+			LockDelayEnd: previous.Control.LockDelayEnd,
 		},
 		Position: replication.Position{Sequence: a.certain.Position.Sequence + 1}, LeaseClock: previous.LeaseClock,
 	}
@@ -66,7 +70,8 @@ func newImage(a *Archive, chosen *decision) (*image, error) {
 // keepHistory completes the image of an import.
 func (i *image) keepHistory() {
 	a, header := i.archive, &i.header
-	header.Position.Revision, header.HistoryFloor, header.Compaction, header.Gaps = a.Revision, a.getHistoryFloor(), a.Compaction, a.gaps
+	header.Position.Revision, header.HistoryLowerBound, header.Compaction, header.Gaps = a.Revision,
+		a.getHistoryLowerBound(), a.Compaction, a.gaps
 	if a.Keyspace != 0 {
 		// The backup has no recorded replies, so a write that was sent before its position may have been executed.
 		header.WriterHorizon, header.WriterHorizonSequence = a.Revision, max(1, a.header.Position.Sequence)
@@ -114,11 +119,11 @@ func (i *image) dropHistory(longestTTL time.Duration) error {
 		pair = i.renumber(pair)
 		header.Digest += replication.Digest(mvcc.HashKeyValue(&pair))
 	}
-	// Every key precedes the floor, so the revision of the compaction has no event.
-	floor := i.jump + kv.Revision(len(i.uncertain))
-	header.Position.Revision, header.HistoryFloor, header.Compaction = floor+1, floor, floor+1
-	header.Gaps = []replication.Gap{{From: floor, To: floor + 1}}
-	header.WriterHorizon = floor
+	// Every key precedes the lower bound, so the revision of the compaction has no event.
+	lowerBound := i.bump + kv.Revision(len(i.uncertain))
+	header.Position.Revision, header.HistoryLowerBound, header.Compaction = lowerBound+1, lowerBound, lowerBound+1
+	header.Gaps = []replication.Gap{{From: lowerBound, To: lowerBound + 1}}
+	header.WriterHorizon = lowerBound
 	lockDelayEnd := lease.NewTable(header.LeaseClock).GetDeadlineAfter(replication.GetLockDelay(longestTTL))
 	header.Control.LockDelayEnd = max(header.Control.LockDelayEnd, lockDelayEnd)
 	return nil
@@ -129,11 +134,11 @@ func (i *image) readPair(event *indexedEvent, buffer []byte) (kv.KeyValue, error
 	return stored.KV, err
 }
 
-// renumber moves the uncertain revisions of pair past the jump, in their order.
+// renumber moves the uncertain revisions of pair past bump, in their order.
 func (i *image) renumber(pair kv.KeyValue) kv.KeyValue {
 	for _, revision := range [...]*kv.Revision{&pair.CreateRevision, &pair.ModRevision} {
 		if index, isUncertain := slices.BinarySearch(i.uncertain, *revision); isUncertain {
-			*revision = i.jump + 1 + kv.Revision(index)
+			*revision = i.bump + 1 + kv.Revision(index)
 		}
 	}
 	return pair
@@ -179,7 +184,7 @@ func (i *image) writeChunks(send func(*replication.SeedChunk) error) error {
 
 func (i *image) writeBase(w *chunkWriter) error {
 	var buffer []byte
-	for event := range i.archive.listLatest(i.header.HistoryFloor) {
+	for event := range i.archive.listLatest(i.header.HistoryLowerBound) {
 		if event.isLeased && !i.header.Control.Restore.IsImport {
 			continue
 		}
@@ -205,7 +210,7 @@ func (i *image) writeBase(w *chunkWriter) error {
 func (i *image) writeHistory(w *chunkWriter) error {
 	var previous kv.Revision
 	return i.archive.reader.ScanEvents(func(event *kv.Event, location snapshot.Location) error {
-		if event.KV.ModRevision <= i.header.HistoryFloor {
+		if event.KV.ModRevision <= i.header.HistoryLowerBound {
 			return nil
 		}
 		if w.byteCount >= replication.PageBytes {

@@ -28,14 +28,18 @@ func loadMachine(t *testing.T, path string, options Options) *state.Machine {
 	built, err := newImage(a, chosen)
 	testsupport.RequireNoError(t, err)
 	loader := state.NewLoader("old", &built.header, state.NewSeedLocal(&built.header))
-	testsupport.RequireNoError(t, built.writeChunks(func(chunk *replication.SeedChunk) error { return loader.Add(&chunk.Chunk) }))
+	testsupport.RequireNoError(t, built.writeChunks(func(chunk *replication.SeedChunk) error {
+		return loader.Add(&chunk.Chunk)
+	}))
 	machine, err := loader.Finish()
 	testsupport.RequireNoError(t, err)
 	return machine
 }
 
 func listKeys(machine *state.Machine, revision kv.Revision) (text string, err error) {
-	response, err := machine.GetView(state.PeerState{}).Read(&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.Prefix(""), Revision: revision}}}, nil)
+	response, err := machine.GetView(state.PeerState{}).Read(&kv.Request{
+		Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.Prefix(""), Revision: revision}},
+	}, nil)
 	if err != nil {
 		return "", err
 	}
@@ -48,32 +52,37 @@ func listKeys(machine *state.Machine, revision kv.Revision) (text string, err er
 func TestStockSnapshotsAreImportedAndRestored(t *testing.T) {
 	for _, version := range []string{"3.4", "3.5", "3.6", "3.7"} {
 		path := "../base/snapshot/testdata/etcd-" + version + ".db"
-		imported, restored := loadMachine(t, path, Options{IsImport: true}), loadMachine(t, path, Options{LongestTTL: time.Hour})
+		imported, restored := loadMachine(t, path, Options{IsImport: true}),
+			loadMachine(t, path, Options{LongestTTL: time.Hour})
 		for _, test := range []struct {
 			machine  *state.Machine
 			revision kv.Revision
 			expected string
 		}{
-			{imported, 5, "a@4 b@3 e@5 "}, {imported, 9, "a@4 c@9 d@7 e@5 large@8 leased@6 "}, {restored, 0, "a@4 c@9 d@7 e@5 large@8 "},
+			{imported, 5, "a@4 b@3 e@5 "}, {imported, 9, "a@4 c@9 d@7 e@5 large@8 leased@6 "},
+			{restored, 0, "a@4 c@9 d@7 e@5 large@8 "},
 		} {
 			if actual, err := listKeys(test.machine, test.revision); actual != test.expected {
-				t.Errorf("etcd %s at revision %d: keys are %q with error %v, expected %q", version, test.revision, actual, err, test.expected)
+				t.Errorf("etcd %s at revision %d: keys are %q with error %v, expected %q", version, test.revision,
+					actual, err, test.expected)
 			}
 		}
 	}
 }
 
-func TestJumpsSurviveBackupAndImport(t *testing.T) {
+func TestBumpsSurviveBackupAndImport(t *testing.T) {
 	machine := loadMachine(t, "../base/snapshot/testdata/etcd-3.7.db", Options{IsImport: true})
-	const jump = 1 << 51
-	machine.Apply(&state.Command{Restart: &state.RestartCommand{FirstUncertain: 9}, UnixMicroseconds: jump})
+	const bump = 1 << 51
+	machine.Apply(&state.Command{Restart: &state.RestartCommand{FirstUncertain: 9}, UnixMicroseconds: bump})
 	path := filepath.Join(t.TempDir(), "site.db")
 	_, err := Save(path, func(output io.Writer) error {
 		return machine.Capture().WriteBackup(output, replication.BackupMetadata{Cluster: "old"}, t.Context().Err)
 	})
 	testsupport.RequireNoError(t, err)
 	imported := loadMachine(t, path, Options{IsImport: true})
-	for revision, expected := range map[kv.Revision]error{4: kv.ErrCompacted, 8: nil, 9: kv.ErrCompacted, 10: kv.ErrCompacted, jump: nil} {
+	for revision, expected := range map[kv.Revision]error{
+		4: kv.ErrCompacted, 8: nil, 9: kv.ErrCompacted, 10: kv.ErrCompacted, bump: nil,
+	} {
 		if _, err := listKeys(imported, revision); !errors.Is(err, expected) {
 			t.Errorf("a read at revision %d got %v, expected %v", revision, err, expected)
 		}
@@ -81,9 +90,16 @@ func TestJumpsSurviveBackupAndImport(t *testing.T) {
 }
 
 func TestOversizedValueIsRefused(t *testing.T) {
-	event := kv.Event{KV: kv.KeyValue{Key: []byte("key"), Value: make([]byte, kv.MaxRequestBytes), CreateRevision: 2, ModRevision: 2, Version: 1}}
+	event := kv.Event{
+		KV: kv.KeyValue{
+			Key: []byte("key"), Value: make([]byte, kv.MaxRequestBytes), CreateRevision: 2, ModRevision: 2, Version: 1,
+		},
+	}
 	_, err := Save(filepath.Join(t.TempDir(), "site.db"), func(output io.Writer) error {
-		return snapshot.Write(output, snapshot.Contents{Revision: 2, ScanEvents: func(visit func(*kv.Event) error) error { return visit(&event) }})
+		return snapshot.Write(output,
+			snapshot.Contents{Revision: 2, ScanEvents: func(visit func(*kv.Event) error) error {
+				return visit(&event)
+			}})
 	})
 	if err == nil || !strings.Contains(err.Error(), "the limit is") {
 		t.Fatalf("error is %v, expected the limit", err)

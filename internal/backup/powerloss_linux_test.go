@@ -16,7 +16,10 @@ func TestPowerLossLeavesOneCompleteBackup(t *testing.T) {
 		files := crashfs.New(t)
 		saveRevision := func(revision kv.Revision) crashfs.Point {
 			_, err := Save(files.GetPath("site.db"), func(output io.Writer) error {
-				return snapshot.Write(output, snapshot.Contents{Revision: revision, ScanEvents: func(func(*kv.Event) error) error { return nil }})
+				return snapshot.Write(output,
+					snapshot.Contents{Revision: revision, ScanEvents: func(func(*kv.Event) error) error {
+						return nil
+					}})
 			})
 			testsupport.RequireNoError(t, err)
 			return files.GetPoint()

@@ -41,14 +41,15 @@ func (s Site) observe() observation {
 // repeatWhile calls attempt until its error does not match transient, for at most timeout.
 func repeatWhile(ctx context.Context, transient error, timeout time.Duration, attempt func() error) error {
 	for deadline := time.Now().Add(timeout); ; {
-		if err := attempt(); !errors.Is(err, transient) || time.Now().After(deadline) || !wakeup.Sleep(ctx, retryInterval) {
+		if err := attempt(); !errors.Is(err, transient) || time.Now().After(deadline) ||
+			!wakeup.Sleep(ctx, retryInterval) {
 			return err
 		}
 	}
 }
 
-// Restore makes the empty cluster site.Own the standalone primary of the backup's keyspace, and returns a node's status after that.
-// Until its last step the cluster serves nothing, and another Restore starts again.
+// Restore makes the empty cluster site.Own the standalone primary of the backup's keyspace, and returns a node's status
+// after that. Until its last step the cluster serves nothing, and another Restore starts again.
 func Restore(ctx context.Context, a *Archive, options Options, site Site) (*replication.Status, error) {
 	var chosen *decision
 	err := repeatWhile(ctx, errNoAnswer, site.AnswerTimeout, func() (err error) {
@@ -76,14 +77,18 @@ func Restore(ctx context.Context, a *Archive, options Options, site Site) (*repl
 	if err := stageImage(ctx, state, site); err != nil {
 		return nil, err
 	}
-	err = repeatWhile(ctx, errNoAnswer, site.AnswerTimeout, func() error { return fenceOther(ctx, a, &options, site.Other, chosen.configuration.Epoch) })
+	err = repeatWhile(ctx, errNoAnswer, site.AnswerTimeout, func() error {
+		return fenceOther(ctx, a, &options, site.Other, chosen.configuration.Epoch)
+	})
 	if err != nil {
 		return nil, err
 	}
 	return executeStep(ctx, first, replication.RestoreRequest{Complete: chosen.seedID})
 }
 
-func executeStep(ctx context.Context, node replication.Archiver, request replication.RestoreRequest) (*replication.Status, error) {
+func executeStep(
+	ctx context.Context, node replication.Archiver, request replication.RestoreRequest,
+) (*replication.Status, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	return node.Restore(ctx, &request)
@@ -92,7 +97,8 @@ func executeStep(ctx context.Context, node replication.Archiver, request replica
 func checkSize(state *image, nodes cluster.View) error {
 	for _, node := range nodes.Nodes {
 		if status := node.Status; state.byteCount > status.MaxDatabaseBytes || state.byteCount > status.FreeDiskBytes {
-			return fmt.Errorf("the keys take %d bytes, but node %s has a database limit of %d bytes, and %d free on its disk",
+			return fmt.Errorf(
+				"the keys take %d bytes, but node %s has a database limit of %d bytes, and %d free on its disk",
 				state.byteCount, status.Node, status.MaxDatabaseBytes, status.FreeDiskBytes)
 		}
 	}
@@ -107,7 +113,8 @@ func stageImage(ctx context.Context, state *image, site Site) error {
 		queue := make(chan *replication.SeedChunk, queuedChunkCount)
 		queues = append(queues, queue)
 		group.Go(func() error {
-			if err := stageOnNode(ctx, site.Own.GetArchiver(index), state.header.Control.Link.SeedID, queue); err != nil {
+			if err := stageOnNode(ctx, site.Own.GetArchiver(index), state.header.Control.Link.SeedID,
+				queue); err != nil {
 				return fmt.Errorf("copy to node %s: %w", node.Status.Node, err)
 			}
 			return nil
@@ -128,9 +135,13 @@ func stageImage(ctx context.Context, state *image, site Site) error {
 	return group.Wait()
 }
 
-func stageOnNode(ctx context.Context, node replication.Archiver, seedID replication.SeedID, chunks <-chan *replication.SeedChunk) error {
+func stageOnNode(
+	ctx context.Context, node replication.Archiver, seedID replication.SeedID, chunks <-chan *replication.SeedChunk,
+) error {
 	stage := func(chunk *replication.SeedChunk) (*replication.Status, error) {
-		return executeStep(ctx, node, replication.RestoreRequest{Stage: &replication.StageSeedRequest{SeedID: seedID, Bridge: stagingClient, Chunk: chunk}})
+		return executeStep(ctx, node, replication.RestoreRequest{
+			Stage: &replication.StageSeedRequest{SeedID: seedID, Bridge: stagingClient, Chunk: chunk},
+		})
 	}
 	// A node refuses until it has applied the beginning of the restore, and has saved a checkpoint after it.
 	err := repeatWhile(ctx, kv.ErrRefused, stepTimeout, func() error {
@@ -156,8 +167,11 @@ func stageOnNode(ctx context.Context, node replication.Archiver, seedID replicat
 	return err
 }
 
-// fenceOther checks the other cluster again. If it holds a copy, it then serves nothing, and refuses to become the primary up to epoch.
-func fenceOther(ctx context.Context, a *Archive, options *Options, other *cluster.Client, epoch replication.Epoch) error {
+// fenceOther checks the other cluster again. If it holds a copy, it then serves nothing, and refuses to become the
+// primary up to epoch.
+func fenceOther(
+	ctx context.Context, a *Archive, options *Options, other *cluster.Client, epoch replication.Epoch,
+) error {
 	nodes := other.GetView()
 	status, err := checkOther(a, options, nodes)
 	if err != nil || !status.Control.HoldsCopy() {

@@ -11,7 +11,8 @@ import (
 	"github.com/zorvanne/cutover/internal/consensus/disk"
 )
 
-// Save creates or replaces the file at path with the output of write, with mode 0600. The file appears only once it is durable and verified.
+// Save creates or replaces the file at path with the output of write, with mode 0600. The file appears only once it is
+// durable and verified.
 func Save(path string, write func(io.Writer) error) (Summary, error) {
 	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
 		return Summary{}, fmt.Errorf("%s has the mode %v, expected a regular file or none", path, info.Mode())

@@ -57,8 +57,10 @@ func Run(ctx context.Context, config Config) {
 	config.Source.OtherCluster, config.Target.OtherCluster = config.Target, config.Source
 	var group sync.WaitGroup
 	for _, d := range []*direction{
-		{config.Name, config.PlannedNames, config.Source, config.Target, config.Logger.With("direction", "source to target"), config.ObserveForwardLag},
-		{config.Name, config.PlannedNames, config.Target, config.Source, config.Logger.With("direction", "target to source"), config.ObserveReverseLag},
+		{config.Name, config.PlannedNames, config.Source, config.Target,
+			config.Logger.With("direction", "source to target"), config.ObserveForwardLag},
+		{config.Name, config.PlannedNames, config.Target, config.Source,
+			config.Logger.With("direction", "target to source"), config.ObserveReverseLag},
 	} {
 		group.Go(func() { d.from.Run(ctx) })
 		group.Go(func() { d.repeatTask(ctx, "mirror", d.mirrorChanges) })
@@ -69,7 +71,9 @@ func Run(ctx context.Context, config Config) {
 }
 
 // repeatTask runs task whenever both clusters have a leader, and logs each new error once.
-func (d *direction) repeatTask(ctx context.Context, name string, task func(ctx context.Context, from, to *replication.Status) error) {
+func (d *direction) repeatTask(
+	ctx context.Context, name string, task func(ctx context.Context, from, to *replication.Status) error,
+) {
 	loggedError := ""
 	for wakeup.Sleep(ctx, idleInterval) {
 		from, fromFound := d.from.GetView().GetLatest()
@@ -96,14 +100,16 @@ func (d *direction) fenceOutdatedPrimaries(ctx context.Context) {
 	}
 }
 
-// findFence returns the fence for to, or nil. Any node of from can give the proof. An old status may predate a restore of the
-// whole site, so it counts only while from is silent, and only against a primary that would resume unaided.
+// findFence returns the fence for to, or nil. Any node of from can give the proof. An old status may predate a restore
+// of the whole site, so it counts only while from is unresponsive, and only against a primary that would resume
+// unaided.
 func findFence(from, to cluster.View) *replication.Command {
-	isSilent := isClusterSilent(from)
-	for _, status := range to.GetFresh() {
-		acceptsOldStatus := isSilent && status.Control.Configuration.Mode == replication.ModeStandalone
+	isUnresponsive := isClusterUnresponsive(from)
+	for _, status := range to.GetRecent() {
+		acceptsOldStatus := isUnresponsive && status.Control.Configuration.Mode == replication.ModeStandalone
 		for _, witness := range from.Nodes {
-			if witness.Status == nil || !witness.IsFresh() && !acceptsOldStatus || status.Recovering || status.Leader == "" {
+			if witness.Status == nil || !witness.IsRecent() && !acceptsOldStatus || status.Recovering ||
+				status.Leader == "" {
 				continue
 			}
 			if fence := replication.GetFence(witness.Status, status); fence != nil {
@@ -114,11 +120,12 @@ func findFence(from, to cluster.View) *replication.Command {
 	return nil
 }
 
-// isClusterSilent reports whether no node of view answers, other than a minority that has lost its disks and so knows no epoch.
-func isClusterSilent(view cluster.View) bool {
-	fresh := view.GetFresh()
-	for _, status := range fresh {
-		runningCount := max(len(fresh), len(status.ConnectedPeers)+1)
+// isClusterUnresponsive reports whether no node of view answers, other than a minority that has lost its disks and so
+// knows no epoch.
+func isClusterUnresponsive(view cluster.View) bool {
+	recent := view.GetRecent()
+	for _, status := range recent {
+		runningCount := max(len(recent), len(status.ConnectedPeers)+1)
 		if !status.Recovering || status.Control.Phase != replication.PhaseEmpty || runningCount > len(view.Nodes)/2 {
 			return false
 		}

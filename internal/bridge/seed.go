@@ -24,8 +24,8 @@ const (
 	stragglerTimeout = 2 * time.Second
 	// claimInterval separates a bridge's attempts to serve a node.
 	claimInterval = 8 * idleInterval
-	// From minDividedSeedBytes on, the bridges divide the standby's nodes among them, because the copies need over 5 Gbit/s.
-	// Each bridge reads the whole image, which costs the primary; see journal/longest-write-in-a-seed.md.
+	// From minDividedSeedBytes on, the bridges divide the standby's nodes among them, because the copies need over 5
+	// Gbit/s. Each bridge reads the whole image, which costs the primary; see journal/longest-write-in-a-seed.md.
 	minDividedSeedBytes = 4 << 30
 	// prefetchChunkCount overlaps reading from the primary with writing to the standby.
 	prefetchChunkCount = 2
@@ -34,7 +34,8 @@ const (
 // advanceSeed does the next step of the seed that d.from has opened, if any.
 func (d *direction) advanceSeed(ctx context.Context, from, to *replication.Status) error {
 	command := replication.GetSeedStep(from, to)
-	if command == nil || command.CompleteSeed != nil && !d.stageOnQuorum(ctx, command.CompleteSeed.Link.SeedID, from.DataBytes) {
+	if command == nil ||
+		command.CompleteSeed != nil && !d.stageOnQuorum(ctx, command.CompleteSeed.Link.SeedID, from.DataBytes) {
 		return nil
 	}
 	err := d.execute(ctx, command)
@@ -61,7 +62,8 @@ func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID
 	reader := d.newSeedReader(seedID)
 	for index := range d.to.GetNodeCount() {
 		group.Go(func() {
-			for wakeup.Sleep(ctx, d.getClaimDelay(index, dataBytes)); ctx.Err() == nil; wakeup.Sleep(ctx, claimInterval) {
+			for wakeup.Sleep(ctx, d.getClaimDelay(index, dataBytes)); ctx.Err() == nil; wakeup.Sleep(ctx,
+				claimInterval) {
 				err := d.copySeed(ctx, reader, index)
 				if err != nil && !errors.Is(err, kv.ErrRefused) && ctx.Err() == nil {
 					d.logger.Warn("seed copy interrupted", "seed", seedID, "node_index", index, "error", err)
@@ -73,17 +75,20 @@ func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID
 	progressAt := time.Now()
 	for wakeup.Sleep(ctx, idleInterval) {
 		view := d.to.GetView()
-		if to, found := view.GetLatest(); found && (to.Control.Phase != replication.PhaseSeeding || to.Control.Link.SeedID != seedID) {
+		if to, found := view.GetLatest(); found &&
+			(to.Control.Phase != replication.PhaseSeeding || to.Control.Link.SeedID != seedID) {
 			return false
 		}
-		if from, found := d.from.GetView().GetLatest(); found && (from.Control.Link.State != replication.LinkSeeding || from.Control.Link.SeedID != seedID) {
+		if from, found := d.from.GetView().GetLatest(); found &&
+			(from.Control.Link.State != replication.LinkSeeding || from.Control.Link.SeedID != seedID) {
 			return false
 		}
 		completeCount, hasAdvanced := countStaged(view, seedID, highestChunks)
 		if hasAdvanced {
 			progressAt = time.Now()
 		}
-		if completeCount == len(view.Nodes) || completeCount >= view.GetQuorumSize() && time.Since(progressAt) > stragglerTimeout {
+		if completeCount == len(view.Nodes) || completeCount >= view.GetQuorumSize() &&
+			time.Since(progressAt) > stragglerTimeout {
 			return true
 		}
 	}
@@ -103,9 +108,11 @@ func (d *direction) getClaimDelay(index int, dataBytes int64) time.Duration {
 
 // countStaged counts the nodes that hold the whole seed. It raises each node's element of
 // highestChunks, and reports whether one rose: a copy that fails and starts again is no progress.
-func countStaged(view cluster.View, seedID replication.SeedID, highestChunks []uint64) (completeCount int, hasAdvanced bool) {
+func countStaged(
+	view cluster.View, seedID replication.SeedID, highestChunks []uint64,
+) (completeCount int, hasAdvanced bool) {
 	for index, node := range view.Nodes {
-		if !node.IsFresh() || node.Status.Staged.SeedID != seedID {
+		if !node.IsRecent() || node.Status.Staged.SeedID != seedID {
 			continue
 		}
 		if next := node.Status.Staged.Next.ChunkIndex; next > highestChunks[index] {
@@ -123,7 +130,8 @@ func (d *direction) copySeed(ctx context.Context, reader *seedReader, index int)
 	stage := func(ctx context.Context, chunk *replication.SeedChunk) (*replication.SeedProgress, error) {
 		ctx, cancel := context.WithTimeout(ctx, stageTimeout)
 		defer cancel()
-		return d.to.GetNode(index).StageSeed(ctx, &replication.StageSeedRequest{SeedID: reader.seedID, Bridge: d.name, Chunk: chunk})
+		return d.to.GetNode(index).StageSeed(ctx,
+			&replication.StageSeedRequest{SeedID: reader.seedID, Bridge: d.name, Chunk: chunk})
 	}
 	progress, err := stage(ctx, nil)
 	if err != nil || progress.Complete {
@@ -133,7 +141,7 @@ func (d *direction) copySeed(ctx context.Context, reader *seedReader, index int)
 	chunks := make(chan *replication.SeedChunk, prefetchChunkCount)
 	group.Go(func() error {
 		defer close(chunks)
-		return reader.copyChunks(ctx, progress.Next, chunks)
+		return reader.copyChunks(ctx, progress.Next, float64(index)/float64(d.to.GetNodeCount()), chunks)
 	})
 	group.Go(func() error {
 		for chunk := range chunks {
@@ -142,7 +150,8 @@ func (d *direction) copySeed(ctx context.Context, reader *seedReader, index int)
 				return err
 			}
 			if staged.Next.ChunkIndex != chunk.GetFinal().Next.ChunkIndex {
-				return kv.NewError(kv.CodeRefused, "node expects chunk %d, not %d", staged.Next.ChunkIndex, chunk.Next.ChunkIndex-1)
+				return kv.NewError(kv.CodeRefused, "node expects chunk %d, not %d", staged.Next.ChunkIndex,
+					chunk.Next.ChunkIndex-1)
 			}
 			fault.Reach(PointSeedChunkCopied)
 		}
@@ -157,21 +166,24 @@ func (d *direction) newSeedReader(seedID replication.SeedID) *seedReader {
 		listSources: func(rotation int, chunkCount uint64) []seedSource {
 			return d.getSeedSources(seedID, rotation, chunkCount)
 		},
-		readSeed: func(ctx context.Context, index int, request *replication.ReadSeedRequest) (*replication.SeedChunk, error) {
+		readSeed: func(ctx context.Context, index int,
+			request *replication.ReadSeedRequest) (*replication.SeedChunk, error) {
 			return d.from.GetNode(index).ReadSeed(ctx, request)
 		},
 	}
 }
 
-// getSeedSources returns the primary's nodes that hold the image, from index rotation on, for the read after chunkCount chunks.
+// getSeedSources returns the primary's nodes that hold the image, from index rotation on, for the read after chunkCount
+// chunks.
 func (d *direction) getSeedSources(seedID replication.SeedID, rotation int, chunkCount uint64) (sources []seedSource) {
 	view := d.from.GetView()
-	median := replication.GetHeadroom(view.GetFresh())
+	median := replication.GetHeadroom(view.GetRecent())
 	for offset := range view.Nodes {
 		index := (rotation + offset) % len(view.Nodes)
-		if node := view.Nodes[index]; node.IsFresh() && node.Status.PinnedSeed == seedID {
+		if node := view.Nodes[index]; node.IsRecent() && node.Status.PinnedSeed == seedID {
 			own, seed := replication.GetHeadroom([]*replication.Status{node.Status}), node.Status.GetSeed(chunkCount)
-			sources = append(sources, seedSource{index, node.Status.IsLeader, max(own.GetSeedInterval(seed), median.GetSeedInterval(seed))})
+			sources = append(sources,
+				seedSource{index, node.Status.IsLeader, max(own.GetSeedInterval(seed), median.GetSeedInterval(seed))})
 		}
 	}
 	return sources

@@ -17,9 +17,12 @@ func TestBridgesDivideOnlyALargeSeed(t *testing.T) {
 		{"b", minDividedSeedBytes, []int{1, 3}},
 	} {
 		d := direction{name: test.name, plannedNames: []string{"a", "b"}}
-		indexes := slices.DeleteFunc([]int{0, 1, 2, 3, 4}, func(index int) bool { return d.getClaimDelay(index, test.dataBytes) > 0 })
+		indexes := slices.DeleteFunc([]int{0, 1, 2, 3, 4}, func(index int) bool {
+			return d.getClaimDelay(index, test.dataBytes) > 0
+		})
 		if !slices.Equal(indexes, test.expectedIndexes) {
-			t.Errorf("with %d bytes, bridge %s first claims the nodes %v, expected %v", test.dataBytes, test.name, indexes, test.expectedIndexes)
+			t.Errorf("with %d bytes, bridge %s first claims the nodes %v, expected %v", test.dataBytes, test.name,
+				indexes, test.expectedIndexes)
 		}
 	}
 }

@@ -16,7 +16,7 @@ import (
 const (
 	// maxSharedPageCount is how far one copy may trail another and still use its reads.
 	maxSharedPageCount = 64
-	// seedHedgeDelay is the wait for a node that has gone silent since its last status.
+	// seedHedgeDelay is the wait for a node that has become unresponsive since its last status.
 	seedHedgeDelay = time.Second
 )
 
@@ -25,8 +25,9 @@ const (
 type seedReader struct {
 	seedID replication.SeedID
 	// listSources returns the nodes to read from, rotated by rotation.
-	listSources       func(rotation int, chunkCount uint64) []seedSource
-	readSeed          func(ctx context.Context, index int, request *replication.ReadSeedRequest) (*replication.SeedChunk, error)
+	listSources func(rotation int, chunkCount uint64) []seedSource
+	readSeed    func(ctx context.Context, index int,
+		request *replication.ReadSeedRequest) (*replication.SeedChunk, error)
 	getExtraPageCount func(pageInterval time.Duration) uint8
 
 	mutex sync.Mutex
@@ -44,12 +45,16 @@ type seedRead struct {
 	done  chan struct{}
 	chunk *replication.SeedChunk
 	err   error
-	// nextAt is the earliest start of the read that continues this one.
-	nextAt time.Time
+	// nextAt is the earliest start of the read that continues this one. It is interval after the start of this one.
+	doneAt, nextAt time.Time
+	interval       time.Duration
 }
 
-// copyChunks sends the chunks from cursor to the last.
-func (r *seedReader) copyChunks(ctx context.Context, cursor replication.SeedCursor, chunks chan<- *replication.SeedChunk) error {
+// copyChunks sends the chunks from cursor to the last, each delayed by phase, from 0 to 1, of its interval. With
+// different phases, nodes that share a disk or a link do not all write at once.
+func (r *seedReader) copyChunks(
+	ctx context.Context, cursor replication.SeedCursor, phase float64, chunks chan<- *replication.SeedChunk,
+) error {
 	for nextAt := time.Now(); ; {
 		read, rotation, isNew := r.joinRead(cursor)
 		if isNew {
@@ -66,6 +71,7 @@ func (r *seedReader) copyChunks(ctx context.Context, cursor replication.SeedCurs
 		} else if read.err != nil {
 			return read.err
 		}
+		wakeup.Sleep(ctx, time.Until(read.doneAt.Add(time.Duration(phase*float64(read.interval)))))
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -87,7 +93,11 @@ func (r *seedReader) joinRead(cursor replication.SeedCursor) (read *seedRead, ro
 			return read, 0, false
 		}
 	}
-	read = &seedRead{request: replication.ReadSeedRequest{SeedID: r.seedID, Cursor: cursor, ExtraPageCount: r.getExtraPageCount(r.ramp.GetInterval())}, done: make(chan struct{})}
+	read = &seedRead{
+		request: replication.ReadSeedRequest{
+			SeedID: r.seedID, Cursor: cursor, ExtraPageCount: r.getExtraPageCount(r.ramp.GetInterval()),
+		}, done: make(chan struct{}),
+	}
 	excessCount := max(len(r.reads)+1-maxSharedPageCount/(1+int(read.request.ExtraPageCount)), 0)
 	r.reads = append(slices.Delete(r.reads, 0, excessCount), read)
 	r.readCount++
@@ -100,9 +110,10 @@ func (r *seedReader) executeRead(ctx context.Context, read *seedRead, rotation i
 	r.mutex.Lock()
 	r.durations.sortSources(sources)
 	r.mutex.Unlock()
-	read.chunk, _, read.err = hedge.Call(ctx, sources, seedHedgeDelay, func(ctx context.Context, source seedSource) (*replication.SeedChunk, error) {
-		return r.readSeed(ctx, source.index, &read.request)
-	})
+	read.chunk, _, read.err = hedge.Call(ctx, sources, seedHedgeDelay,
+		func(ctx context.Context, source seedSource) (*replication.SeedChunk, error) {
+			return r.readSeed(ctx, source.index, &read.request)
+		})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if read.err != nil {
@@ -112,5 +123,6 @@ func (r *seedReader) executeRead(ctx context.Context, read *seedRead, rotation i
 	pageCount := 1 + len(read.chunk.Following)
 	// If a hedge won, the first node was at least this slow.
 	r.durations.recordRead(sources[0].index, pageCount, time.Since(startedAt))
-	read.nextAt = startedAt.Add(time.Duration(pageCount) * r.ramp.LimitInterval(sources[0].pageInterval, pageCount))
+	read.interval = time.Duration(pageCount) * r.ramp.LimitInterval(sources[0].pageInterval, pageCount)
+	read.doneAt, read.nextAt = time.Now(), startedAt.Add(read.interval)
 }

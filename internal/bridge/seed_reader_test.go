@@ -29,13 +29,18 @@ func TestCopiesShareReadsAndDoNotWaitForEachOther(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var readCount atomic.Int64
 				reader := &seedReader{
-					durations: pageDurations{}, listSources: func(int, uint64) []seedSource { return []seedSource{{pageInterval: pageInterval}} },
+					durations: pageDurations{}, listSources: func(int, uint64) []seedSource {
+						return []seedSource{{pageInterval: pageInterval}}
+					},
 					getExtraPageCount: func(time.Duration) uint8 { return 0 },
-					readSeed: func(ctx context.Context, _ int, request *replication.ReadSeedRequest) (*replication.SeedChunk, error) {
+					readSeed: func(ctx context.Context, _ int,
+						request *replication.ReadSeedRequest) (*replication.SeedChunk, error) {
 						readCount.Add(1)
 						wakeup.Sleep(ctx, time.Millisecond)
 						next := request.Cursor.ChunkIndex + 1
-						return &replication.SeedChunk{Next: replication.SeedCursor{ChunkIndex: next}, Last: next == chunkCount}, ctx.Err()
+						return &replication.SeedChunk{
+							Next: replication.SeedCursor{ChunkIndex: next}, Last: next == chunkCount,
+						}, ctx.Err()
 					},
 				}
 				var group sync.WaitGroup
@@ -49,20 +54,30 @@ func TestCopiesShareReadsAndDoNotWaitForEachOther(t *testing.T) {
 					chunks, startedAt := make(chan *replication.SeedChunk), time.Now()
 					group.Go(func() {
 						defer close(chunks)
-						if err := reader.copyChunks(ctx, replication.SeedCursor{}, chunks); err != nil && ctx.Err() == nil {
+						err := reader.copyChunks(ctx, replication.SeedCursor{}, float64(index)/5, chunks)
+						if err != nil && ctx.Err() == nil {
 							t.Errorf("copy %d failed: %v", index, err)
 						}
 					})
 					group.Go(func() {
 						var received uint64
 						for chunk := range chunks {
-							if received++; chunk.Next.ChunkIndex != received {
+							received++
+							if chunk.Next.ChunkIndex != received {
 								t.Errorf("copy %d got chunk %d, expected %d", index, chunk.Next.ChunkIndex, received)
+							}
+							// The first read takes 1 ms.
+							if expected := time.Millisecond + pageInterval*time.Duration(index)/5; received == 1 &&
+								(time.Since(startedAt)-expected).Abs() > time.Microsecond {
+								t.Errorf("copy %d got its first chunk after %v, expected %v", index,
+									time.Since(startedAt), expected)
 							}
 							time.Sleep(stageDuration)
 						}
-						if elapsed := time.Since(startedAt); index > 0 && (received != chunkCount || (elapsed-imageDuration).Abs() > 2*pageInterval) {
-							t.Errorf("copy %d got %d chunks in %v of simulated time, expected %d in %v", index, received, elapsed, chunkCount, imageDuration)
+						if elapsed := time.Since(startedAt); index > 0 &&
+							(received != chunkCount || (elapsed-imageDuration).Abs() > 2*pageInterval) {
+							t.Errorf("copy %d got %d chunks in %v of simulated time, expected %d in %v", index,
+								received, elapsed, chunkCount, imageDuration)
 						}
 					})
 				}

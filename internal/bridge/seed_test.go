@@ -13,8 +13,11 @@ func TestRestartedCopyIsNoProgress(t *testing.T) {
 		chunkIndex uint64
 		expected   bool
 	}{{1, true}, {5, true}, {0, false}, {3, false}, {5, false}, {6, true}} {
-		status := &replication.Status{Staged: replication.SeedProgress{SeedID: 1, Next: replication.SeedCursor{ChunkIndex: step.chunkIndex}}}
-		if _, actual := countStaged(cluster.View{Nodes: []cluster.NodeView{{Status: status}}}, 1, highestChunks); actual != step.expected {
+		status := &replication.Status{
+			Staged: replication.SeedProgress{SeedID: 1, Next: replication.SeedCursor{ChunkIndex: step.chunkIndex}},
+		}
+		if _, actual := countStaged(cluster.View{Nodes: []cluster.NodeView{{Status: status}}}, 1,
+			highestChunks); actual != step.expected {
 			t.Errorf("chunk %d counts as progress: %t, expected %t", step.chunkIndex, actual, step.expected)
 		}
 	}

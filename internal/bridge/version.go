@@ -20,7 +20,8 @@ func WatchFeatureVersion(ctx context.Context, clusters ...*cluster.Client) error
 				if node.Status == nil {
 					continue
 				}
-				if err := version.CheckSupported("cluster "+string(node.Status.Cluster), node.Status.Control.FeatureVersion); err != nil {
+				if err := version.CheckSupported("cluster "+string(node.Status.Cluster),
+					node.Status.Control.FeatureVersion); err != nil {
 					return err
 				}
 			}

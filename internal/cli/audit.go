@@ -16,8 +16,11 @@ import (
 
 func newAuditCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "audit",
-		Short:   "List who ordered each step, its outcome, and each epoch change",
+		Use:   "audit",
+		Short: "List who ordered each step, its outcome, and each epoch change",
+		Long: `List who ordered each step, its outcome, and each epoch change. Each site keeps its latest
+2,048 records, and 512 bytes of each text. Without TLS a record has no identity. An order
+from a monitor is refused, and appears only in the log of the orchestrator's leader.`,
 		Example: "  cutover audit --plan plan.yaml --site site-1",
 		Args:    cobra.NoArgs,
 	}
@@ -54,8 +57,8 @@ func writeAuditText(writer io.Writer, records []core.AuditRecord) error {
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "TIME\tIDENTITY\tADDRESS\tSITE\tSTEP\tOUTCOME\tMESSAGE")
 	for _, record := range records {
-		printLine(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s", record.Time.Format(time.RFC3339), cmp.Or(record.Identity, "-"), cmp.Or(record.Address, "-"),
-			record.Site, record.Step, record.Outcome, record.Message)
+		printLine(table, "%s\t%s\t%s\t%s\t%s\t%s\t%s", record.Time.Format(time.RFC3339), cmp.Or(record.Identity, "-"),
+			cmp.Or(record.Address, "-"), record.Site, record.Step, record.Outcome, record.Message)
 	}
 	return table.Flush()
 }

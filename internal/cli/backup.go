@@ -34,7 +34,8 @@ type clusterOptions struct {
 
 func addClusterFlags(command *cobra.Command) *clusterOptions {
 	options := &clusterOptions{planOptions: addPlanFlags(command)}
-	command.Flags().StringSliceVar(&options.endpoints, "endpoints", nil, "comma-separated `addresses` of one cluster's nodes, instead of --plan")
+	command.Flags().StringSliceVar(&options.endpoints, "endpoints", nil,
+		"comma-separated `addresses` of one cluster's nodes, instead of --plan")
 	command.Flags().Var(&options.protocol, "protocol", "protocol of --endpoints")
 	command.MarkFlagsMutuallyExclusive("endpoints", "plan")
 	command.MarkFlagsMutuallyExclusive("endpoints", "site")
@@ -42,7 +43,8 @@ func addClusterFlags(command *cobra.Command) *clusterOptions {
 	return options
 }
 
-// loadSite returns the site and its dialer. With --endpoints the plan is nil, and the site has only a source without a name.
+// loadSite returns the site and its dialer. With --endpoints the plan is nil, and the site has only a source without a
+// name.
 func (o *clusterOptions) loadSite(command *cobra.Command) (*plan.Plan, plan.Site, network.DialFunc, error) {
 	if command.Flags().Changed("endpoints") {
 		dial, err := newEndpointsDialer(command, o.endpoints)
@@ -50,7 +52,8 @@ func (o *clusterOptions) loadSite(command *cobra.Command) (*plan.Plan, plan.Site
 	}
 	migration, sites, err := o.loadSites(false)
 	if err == nil {
-		err = refuseEtcdSite(sites[0], "use etcdctl snapshot save and etcdutl snapshot restore, or --endpoints for a v2 target")
+		err = refuseEtcdSite(sites[0],
+			"use etcdctl snapshot save and etcdutl snapshot restore, or --endpoints for a v2 target")
 	}
 	if err != nil {
 		return nil, plan.Site{}, nil, err
@@ -59,7 +62,8 @@ func (o *clusterOptions) loadSite(command *cobra.Command) (*plan.Plan, plan.Site
 	return migration, sites[0], dial, err
 }
 
-// newEndpointsDialer checks the value of --endpoints, and returns the dialer with which an operator reaches those nodes.
+// newEndpointsDialer checks the value of --endpoints, and returns the dialer with which an operator reaches those
+// nodes.
 func newEndpointsDialer(command *cobra.Command, endpoints []string) (network.DialFunc, error) {
 	if len(endpoints) == 0 {
 		return nil, errors.New("--endpoints is empty; expected host:port of the cluster's nodes")
@@ -74,7 +78,9 @@ func newEndpointsDialer(command *cobra.Command, endpoints []string) (network.Dia
 }
 
 // startClients returns a running client of each cluster, once every node has answered a poll or failed to.
-func startClients(ctx context.Context, dial network.DialFunc, clusters ...plan.Cluster) (clients []*cluster.Client, stop func()) {
+func startClients(
+	ctx context.Context, dial network.DialFunc, clusters ...plan.Cluster,
+) (clients []*cluster.Client, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	for _, planned := range clusters {
@@ -100,10 +106,16 @@ func newBackupCommand() *cobra.Command {
 		Short: "Save a consistent snapshot of a live site",
 		Long: `Save a consistent snapshot of a live site, in etcd's snapshot format. It holds every write that
 was acknowledged before the command began. FILE appears, with mode 0600, only once it is verified.
+A failure leaves an earlier FILE as it was, and a killed command leaves FILE.*.part.
+
+The command prefers a follower of the primary. A node sends two backups at once, each for up to an
+hour, paced like a seed. It uses no disk, and keeps 16 bytes a key and any history that is compacted
+meanwhile in memory. It ends a backup that is not read for 15 s.
 
 "cutover restore" and "cutover import" load it, and so does "etcdutl snapshot restore".`,
-		Example: "  cutover backup site-1.db --plan plan.yaml\n  cutover backup site-1.db --endpoints 127.0.0.1:2379 --protocol v1",
-		Args:    cobra.ExactArgs(1),
+		Example: "  cutover backup site-1.db --plan plan.yaml\n" +
+			"  cutover backup site-1.db --endpoints 127.0.0.1:2379 --protocol v1",
+		Args: cobra.ExactArgs(1),
 	}
 	options := addClusterFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -113,7 +125,9 @@ was acknowledged before the command began. FILE appears, with mode 0600, only on
 		}
 		clients, stop := startClients(command.Context(), dial, site.Source, site.Target)
 		defer stop()
-		summary, err := backup.Save(arguments[0], func(output io.Writer) error { return cluster.WriteBackup(command.Context(), output, clients...) })
+		summary, err := backup.Save(arguments[0], func(output io.Writer) error {
+			return cluster.WriteBackup(command.Context(), output, clients...)
+		})
 		if err != nil {
 			return fmt.Errorf("backup failed, and %s is unchanged: %w", arguments[0], err)
 		}

@@ -76,20 +76,27 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&scenarioPath, "scenario", "", "scenario file")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the arrivals, keys and event times")
 	flags.Float64Var(&options.Scale, "scale", 1, "multiplier of the key, client, watch and lease counts and the rates")
-	flags.StringVar(&clientKind, "client", "", "make every group use this client: library or etcd (default: as the scenario says)")
-	flags.BoolVar(&options.Control, "control", false, "run the same load and events with a wait in place of each migration step")
-	flags.StringVar(&matchPath, "match-report", "", "with --control, make each step as long as in this report (default: 5 s)")
-	flags.Uint16Var(&coreCount, "cores", 0, "give the processes threads for this many cores, if other work shares the machine (default: all)")
+	flags.StringVar(&clientKind, "client", "",
+		"make every group use this client: library or etcd (default: as the scenario says)")
+	flags.BoolVar(&options.Control, "control", false,
+		"run the same load and events with a wait in place of each migration step")
+	flags.StringVar(&matchPath, "match-report", "",
+		"with --control, make each step as long as in this report (default: 5 s)")
+	flags.Uint16Var(&coreCount, "cores", 0,
+		"give the processes threads for this many cores, if other work shares the machine (default: all)")
 	flags.IntVar(&gatewayCount, gatewaysFlag, 0,
 		"start this many gateways at each site, and connect the clients only to them (default: as the scenario says)")
 	flags.IntVar(&options.GeneratorCoreCount, "generator-cores", 0,
 		"run the generators on the last this many cores, and the servers on the others (default: all share all cores)")
 	addEtcdProgramFlags(command, &options.Etcd)
 	reports.addFlags(command)
-	flags.StringVar(&options.Directory, "dir", "", "keep the logs and the history in this empty directory (default: temporary, kept only on failure)")
+	flags.StringVar(&options.Directory, "dir", "",
+		"keep the logs and the history in this empty directory (default: temporary, kept only on failure)")
 	flags.StringVar(&planPath, "plan", "", "run against the existing topology of this plan file, and really migrate it")
-	flags.BoolVar(&options.HasExternalFaults, "external-faults", false, "with --plan, accept revision jumps, because you inject faults yourself")
-	flags.IntVar(&options.RemoteGeneratorCount, "generators", 0, "wait for this many 'cutover generator --connect' processes instead of starting local ones")
+	flags.BoolVar(&options.HasExternalFaults, "external-faults", false,
+		"with --plan, accept revision bumps, because you inject faults yourself")
+	flags.IntVar(&options.RemoteGeneratorCount, "generators", 0,
+		"wait for this many 'cutover generator --connect' processes instead of starting local ones")
 	flags.StringVar(&options.GeneratorAddress, "listen", "127.0.0.1:7400", "address at which --generators connect")
 	flags.BoolVar(&options.TLS, "tls", false, "issue certificates and use mutual TLS on every connection")
 	flags.BoolVar(&options.Insecure, insecureFlag, false, "allow --listen beyond loopback without TLS")
@@ -116,12 +123,14 @@ type reportPaths struct{ json, html string }
 
 func (p *reportPaths) addFlags(command *cobra.Command) {
 	command.Flags().StringVar(&p.json, "report", "", "write the JSON report to this file")
-	command.Flags().StringVar(&p.html, "html", "", "write the verdict and the timeline to this file, as one self-contained page")
+	command.Flags().StringVar(&p.html, "html", "",
+		"write the verdict and the timeline to this file, as one self-contained page")
 }
 
 // runScenario runs a scenario with live progress, and returns an error unless it passes.
 func runScenario(command *cobra.Command, options bench.Options, reports reportPaths) (err error) {
-	if err := cmp.Or(checkReportPath("--report", reports.json, options.Directory), checkReportPath("--html", reports.html, options.Directory)); err != nil {
+	if err := cmp.Or(checkReportPath("--report", reports.json, options.Directory),
+		checkReportPath("--html", reports.html, options.Directory)); err != nil {
 		return err
 	}
 	if options.Binary, err = os.Executable(); err != nil {

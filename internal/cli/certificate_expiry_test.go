@@ -21,7 +21,8 @@ func TestExpiryWarningFollowsTheLifetime(t *testing.T) {
 		{day, time.Hour, 0, 1},
 	} {
 		validity := security.Validity{Start: now.Add(test.remaining - test.lifetime), End: now.Add(test.remaining)}
-		if warnings := listExpiring([]security.Validity{validity, validity}, now, test.minRemaining); len(warnings) != test.expectedCount {
+		if warnings := listExpiring([]security.Validity{validity, validity}, now,
+			test.minRemaining); len(warnings) != test.expectedCount {
 			t.Errorf("%+v gave the warnings %q", test, warnings)
 		}
 	}

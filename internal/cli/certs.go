@@ -24,21 +24,25 @@ func newCertsCommand() *cobra.Command {
 		Short: "Issue a certificate authority and the certificates of a plan",
 		Long: `Issue a certificate authority and every certificate that a plan needs, or else the
 further ones that the arguments name. Each identity gets a directory to copy to its
-machine and pass as --identity. A key is never overwritten. A certificate is signed
-again only if it lacks a host or is in the last quarter of its life, or with --renew.
+machine and pass as --identity. Keys are ECDSA P-256, have mode 0600, and are never
+overwritten. A certificate is signed again only if it lacks a host or is in the last
+quarter of its life, or with --renew.
 
 --read, --write and --read-all limit the clients that the arguments name. A renewal, and
 a new key after --revoke, keep the limits. To change them, revoke the client first.
 
 --revoke lists the key of each argument in every directory's revoked.pem, and deletes it.
 A running process reads its directory again each second.`,
-		Example: "  cutover certs --plan plan.yaml\n  cutover certs --plan plan.yaml operator/alice client/site-1/billing\n" +
+		Example: "  cutover certs --plan plan.yaml\n" +
+			"  cutover certs --plan plan.yaml operator/alice client/site-1/billing\n" +
 			"  cutover certs --plan plan.yaml client/site-1/search --write /search/ --read /config/\n" +
 			"  cutover certs --plan plan.yaml --revoke operator/alice",
 	}
 	planPath := command.Flags().String("plan", "plan.yaml", "plan `file`")
 	directory := command.Flags().String("dir", "", "`directory` of the certificate tree (default: the plan's certs)")
-	hosts := command.Flags().StringSlice("host", nil, "further `names` or IP addresses under which etcd clients reach the nodes and gateways, such as a load balancer's")
+	hosts := command.Flags().StringSlice("host", nil,
+		"further `names` or IP addresses under which etcd clients reach the nodes and gateways, such as a load "+
+			"balancer's")
 	lifetime := command.Flags().Duration("lifetime", certs.Lifetime, "how long a new certificate is valid")
 	forcesRenewal := command.Flags().Bool("renew", false, "sign the certificates again, with the same keys")
 	revokes := command.Flags().Bool("revoke", false, "revoke the identities that the arguments name, servers included")
@@ -75,7 +79,8 @@ A running process reads its directory again each second.`,
 		}
 		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
 		for _, request := range requests {
-			if role := request.Identity.Role; role == security.RoleNode || role == security.RoleBridge || role == security.RoleGateway {
+			if role := request.Identity.Role; role == security.RoleNode || role == security.RoleBridge ||
+				role == security.RoleGateway {
 				request.Hosts = append(request.Hosts, *hosts...)
 			}
 			request.Lifetime, request.ForcesRenewal = *lifetime, *forcesRenewal
@@ -124,7 +129,8 @@ func revokeIdentities(output io.Writer, root string, arguments []string) error {
 		}
 		printLine(output, "revoked  %s", identity)
 	}
-	printLine(output, "next: copy each directory's %s to its machines; cutover certs issues new keys", security.RevocationFile)
+	printLine(output, "next: copy each directory's %s to its machines; cutover certs issues new keys",
+		security.RevocationFile)
 	return nil
 }
 
@@ -139,7 +145,8 @@ func listCertificateRequests(migration *plan.Plan, arguments []string) ([]certs.
 			return nil, err
 		}
 		if identity.Check(security.Identity{Role: security.RoleClient}, certs.AnyOperator, certs.AnyMonitor) != nil {
-			return nil, fmt.Errorf("%s is a server's identity; add the server to the plan, and run cutover certs without arguments", identity)
+			return nil, fmt.Errorf("%s is a server's identity; add the server to the plan, "+
+				"and run cutover certs without arguments", identity)
 		}
 		if identity.Site != "" {
 			if _, err := migration.GetSite(identity.Site); err != nil {

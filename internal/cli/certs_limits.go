@@ -47,7 +47,8 @@ func (o *limitOptions) applyToRequests(requests []certs.Request) error {
 	for index := range requests {
 		request := &requests[index]
 		if request.Identity.Role != security.RoleClient || request.Identity.Limits != "" {
-			return fmt.Errorf("cannot set the limits of %s; expected only arguments such as client/SITE/NAME", request.Identity)
+			return fmt.Errorf("cannot set the limits of %s; expected only arguments such as client/SITE/NAME",
+				request.Identity)
 		}
 		request.Identity.Limits, request.RemovesLimits = limits, o.isUnlimited
 	}

@@ -16,11 +16,14 @@ func TestCheckFailsUnlessTheHistoryPasses(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		id := writer.Invoke(&history.Invocation{Type: history.Put, Client: writer.StartClient(0, "group"), Keys: []history.Key{key}})
+		id := writer.Invoke(&history.Invocation{
+			Type: history.Put, Client: writer.StartClient(0, "group"), Keys: []history.Key{key},
+		})
 		writer.Return(id, &history.Reply{Outcome: history.OutcomeOK, Revision: 2})
 		scan := writer.BeginScan(history.Scan{Revision: 2, Final: true})
 		if !isKeyLost {
-			writer.RecordScanItems(scan, []history.Item{{Key: key, Value: id, CreateRevision: 2, ModRevision: 2, Version: 1}})
+			writer.RecordScanItems(scan,
+				[]history.Item{{Key: key, Value: id, CreateRevision: 2, ModRevision: 2, Version: 1}})
 		}
 		writer.EndScan(scan)
 		if err := writer.Close(); err != nil {
@@ -28,7 +31,8 @@ func TestCheckFailsUnlessTheHistoryPasses(t *testing.T) {
 		}
 		now := time.Now()
 		manifest := history.Manifest{
-			Keyspaces: history.Keyspaces{{Name: "data", PrefixCount: 1}}, Sites: []history.Site{{}}, ShardCount: 1, LoadStart: now, LoadEnd: now,
+			Keyspaces: history.Keyspaces{{Name: "data", PrefixCount: 1}}, Sites: []history.Site{{}}, ShardCount: 1,
+			LoadStart: now, LoadEnd: now,
 		}
 		if err := manifest.Save(directory); err != nil {
 			t.Fatal(err)
@@ -44,7 +48,8 @@ func TestCheckFailsUnlessTheHistoryPasses(t *testing.T) {
 			t.Fatalf("output is not JSON: %v; the command returned %v", err, commandErr)
 		}
 		if (commandErr != nil) != isKeyLost || result.InvariantsPassed == isKeyLost {
-			t.Errorf("with isKeyLost=%t, the error is %v and invariants_passed is %t", isKeyLost, commandErr, result.InvariantsPassed)
+			t.Errorf("with isKeyLost=%t, the error is %v and invariants_passed is %t", isKeyLost, commandErr,
+				result.InvariantsPassed)
 		}
 	}
 }

@@ -20,8 +20,9 @@ func newClientsCommand() *cobra.Command {
 		Short: "Name each client, and say which may be unable to follow a move",
 		Long: `List each library client with its identity, address and node, and the stock etcd clients by host.
 It reads the nodes and gateways directly. The exit code is 3 if a node's clients are missing.`,
-		Example: "  cutover clients --plan plan.yaml --group billing\n  cutover clients --plan plan.yaml --problems --json",
-		Args:    cobra.NoArgs,
+		Example: "  cutover clients --plan plan.yaml --group billing\n" +
+			"  cutover clients --plan plan.yaml --problems --json",
+		Args: cobra.NoArgs,
 	}
 	options := addPlanFlags(command)
 	group := command.Flags().String("group", "", "list only the group with this `name`")
@@ -77,8 +78,10 @@ func writeInventoryText(writer io.Writer, inventories []core.Inventory, isFilter
 			if entry.UsesGateway {
 				path = "gateway"
 			}
-			printLine(table, "  %s\t%s\t%s\t%s/%s\t%s\t%s\t%d\t%s", quote.FormatShellWord(entry.Group), cmp.Or(entry.Identity, "-"),
-				entry.Address, entry.Cluster, entry.Node, path, entry.State, entry.WatchCount, cmp.Or(entry.Problem, "-"))
+			printLine(table, "  %s\t%s\t%s\t%s/%s\t%s\t%s\t%d\t%s", quote.FormatShellWord(entry.Group),
+				cmp.Or(entry.Identity, "-"),
+				entry.Address, entry.Cluster, entry.Node, path, entry.State, entry.WatchCount,
+				cmp.Or(entry.Problem, "-"))
 		}
 		writeEtcdHostTable(table, inventory.EtcdHosts, len(inventory.EtcdHosts))
 		for _, problem := range inventory.UnlistedNodes {

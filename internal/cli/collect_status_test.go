@@ -26,9 +26,12 @@ func newStatusSite(name, sourceAddress string) plan.Site {
 	}
 }
 
-// collectFakeStatus asks in-memory replicas for the status of site. o1 leads and has paused site east, and o2 has a full disk.
+// collectFakeStatus asks in-memory replicas for the status of site. o1 leads and has paused site east, and o2 has a
+// full disk.
 func collectFakeStatus(t *testing.T, site plan.Site) (status core.SiteStatus) {
-	paused := core.SiteStatus{Name: "east", Orchestration: &core.Orchestration{Site: newStatusSite("east", "source:1"), Paused: true}}
+	paused := core.SiteStatus{
+		Name: "east", Orchestration: &core.Orchestration{Site: newStatusSite("east", "source:1"), Paused: true},
+	}
 	bodies := map[string]any{
 		"o1:1/v1/replica": orchestrator.Replica{Name: "o1", IsLeader: true},
 		"o2:1/v1/replica": orchestrator.Replica{Name: "o2", IsDiskFull: true},
@@ -54,7 +57,8 @@ func collectFakeStatus(t *testing.T, site plan.Site) (status core.SiteStatus) {
 		migration := &plan.Plan{Orchestrators: []string{"o1:1", "o2:1"}, Sites: []plan.Site{site}}
 		client := orchestrator.NewClient(migration, dial)
 		defer client.Close()
-		report := collectStatus(t.Context(), client, migration, migration.Sites, []*orchestrator.Observer{orchestrator.NewObserver(site, dial)})
+		report := collectStatus(t.Context(), client, migration, migration.Sites,
+			[]*orchestrator.Observer{orchestrator.NewObserver(site, dial)})
 		if report.OrchestratorError != "" {
 			t.Fatal(report.OrchestratorError)
 		}
@@ -64,7 +68,8 @@ func collectFakeStatus(t *testing.T, site plan.Site) (status core.SiteStatus) {
 }
 
 func TestStatusShowsThePauseOfARenamedSite(t *testing.T) {
-	if actual := collectFakeStatus(t, newStatusSite("east-1", "source:1")).Orchestration; actual == nil || !actual.Paused {
+	if actual := collectFakeStatus(t, newStatusSite("east-1", "source:1")).Orchestration; actual == nil ||
+		!actual.Paused {
 		t.Errorf("the renamed site has orchestration %+v, expected a pause", actual)
 	}
 	if actual := collectFakeStatus(t, newStatusSite("west", "other:1")).Orchestration; actual != nil {

@@ -42,7 +42,8 @@ func newDemoCommand() *cobra.Command {
 	command.Flags().IntVar(&gatewayCount, gatewaysFlag, 0,
 		"start this many gateways, and connect the clients only to them")
 	command.Flags().BoolVar(&options.TLS, "tls", false, "issue certificates and use mutual TLS on every connection")
-	command.Flags().BoolVar(&usesEtcd, "etcd", false, "migrate from unmodified etcd to another etcd, or with --target-v2 to v2")
+	command.Flags().BoolVar(&usesEtcd, "etcd", false,
+		"migrate from unmodified etcd to another etcd, or with --target-v2 to v2")
 	addEtcdProgramFlags(command, &options.Etcd)
 	return command
 }

@@ -85,7 +85,8 @@ func newDevUpCommand() *cobra.Command {
 				writeSiteAddresses(output, site, len(migration.Sites) > 1)
 			}
 			fmt.Fprintf(output, "plan    %s\nlogs    %s\n",
-				filepath.Join(config.Directory, testbed.PlanFile), filepath.Join(config.Directory, testbed.LogDirectory))
+				filepath.Join(config.Directory, testbed.PlanFile),
+				filepath.Join(config.Directory, testbed.LogDirectory))
 			scheme := "http"
 			if migration.Certs != "" {
 				scheme = "https"
@@ -95,14 +96,17 @@ func newDevUpCommand() *cobra.Command {
 		},
 	}
 	command.Flags().StringVar(&config.Directory, "dir", "", "directory for the plan, logs and data")
-	command.Flags().BoolVar(&config.TLS, "tls", false, "use mutual TLS in a new topology, with certificates in DIR/certs")
+	command.Flags().BoolVar(&config.TLS, "tls", false,
+		"use mutual TLS in a new topology, with certificates in DIR/certs")
 	command.Flags().IntVar(&config.SiteCount, "sites", 1, "number of sites in a new topology")
 	command.Flags().IntVar(&config.GatewayCount, gatewaysFlag, 0,
 		"number of gateways at each site of a new topology (with --etcd, default 2)")
-	command.Flags().StringSliceVar(&config.Groups, "groups", []string{"group_1", "group_2", "group_3", "group_4"}, "client groups of a new topology")
+	command.Flags().StringSliceVar(&config.Groups, "groups", []string{"group_1", "group_2", "group_3", "group_4"},
+		"client groups of a new topology")
 	command.Flags().BoolVar(&usesEtcd, "etcd", false, "use two unmodified etcd clusters in a new topology")
 	addEtcdProgramFlags(command, &programs)
-	command.Flags().BoolVar(&config.IsMinimal, "minimal", false, "start 1 + 1 nodes and 1 bridge at each site of a new topology")
+	command.Flags().BoolVar(&config.IsMinimal, "minimal", false,
+		"start 1 + 1 nodes and 1 bridge at each site of a new topology")
 	command.MarkFlagsMutuallyExclusive("etcd", "groups")
 	command.MarkFlagsMutuallyExclusive("etcd", "minimal")
 	return command
@@ -143,13 +147,15 @@ func checkExistingPlan(command *cobra.Command, config testbed.Config) error {
 		return fmt.Errorf("%s holds a topology without --minimal; use another --dir for one with it", config.Directory)
 	}
 	if target := existing.Sites[0].Target; config.Etcd != nil && config.Etcd.IsTargetV2 && target.Version != codec.V2 {
-		return fmt.Errorf("%s holds a topology without --%s; use another --dir for one with it", config.Directory, targetV2Flag)
+		return fmt.Errorf("%s holds a topology without --%s; use another --dir for one with it", config.Directory,
+			targetV2Flag)
 	}
 	flags, groups := command.Flags(), existing.Sites[0].Groups
 	if flags.Changed("sites") && config.SiteCount != len(existing.Sites) || flags.Changed("groups") &&
 		!slices.Equal(config.Groups, groups) ||
 		flags.Changed(gatewaysFlag) && config.GatewayCount != len(existing.Sites[0].Gateways) {
-		return fmt.Errorf("%s holds a topology with --sites %d --groups %s --gateways %d; use another --dir for a different one",
+		return fmt.Errorf(
+			"%s holds a topology with --sites %d --groups %s --gateways %d; use another --dir for a different one",
 			config.Directory, len(existing.Sites), strings.Join(groups, ","), len(existing.Sites[0].Gateways))
 	}
 	return nil

@@ -10,7 +10,8 @@ import (
 func requireSources(sites ...plan.Site) error {
 	for _, site := range sites {
 		if !site.HasSource() {
-			return withExitCode(exitCodeMisuse, fmt.Errorf("this command needs a source, and site %s of the plan has none", site.Name))
+			return withExitCode(exitCodeMisuse,
+				fmt.Errorf("this command needs a source, and site %s of the plan has none", site.Name))
 		}
 	}
 	return nil

@@ -19,7 +19,8 @@ func addEtcdProgramFlags(command *cobra.Command, programs *testbed.EtcdPrograms)
 	flags := command.Flags()
 	flags.StringVar(&programs.Source, sourceEtcdFlag, "etcd", "the source's etcd `program`")
 	flags.StringVar(&programs.Target, targetEtcdFlag, "etcd", "the target's etcd `program`")
-	flags.StringVar(&programs.Etcdutl, etcdutlFlag, "etcdutl", "the etcdutl `program` of the target's version, or with --target-v2 of the source's")
+	flags.StringVar(&programs.Etcdutl, etcdutlFlag, "etcdutl",
+		"the etcdutl `program` of the target's version, or with --target-v2 of the source's")
 	flags.BoolVar(&programs.IsTargetV2, targetV2Flag, false, "migrate from etcd to a v2 cluster")
 	command.MarkFlagsMutuallyExclusive(targetEtcdFlag, targetV2Flag)
 }

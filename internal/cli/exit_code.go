@@ -12,7 +12,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 )
 
-// The exit codes of a failed command. docs/runbook.md lists them.
+// The exit codes of a failed command. docs/migrate.md lists them.
 const (
 	exitCodeFailed      = 1
 	exitCodeMisuse      = 2

@@ -14,7 +14,10 @@ import (
 func TestUnitsDoNotRestartANodeThatNeedsTheOperator(t *testing.T) {
 	testsupport.SkipIfShort(t)
 	failures := make(chan error, 100)
-	bed, err := testbed.Start(testbed.Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1}, func(err error) { failures <- err })
+	bed, err := testbed.Start(testbed.Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1},
+		func(err error) {
+			failures <- err
+		})
 	testsupport.RequireNoError(t, err)
 	defer bed.Close()
 	waitUntilReady := func() {
@@ -42,7 +45,8 @@ func TestUnitsDoNotRestartANodeThatNeedsTheOperator(t *testing.T) {
 	}
 	for _, server := range []string{"node", "orchestrator"} {
 		unit, err := os.ReadFile("../../deploy/systemd/cutover-" + server + ".service")
-		if err != nil || !strings.Contains(string(unit), fmt.Sprintf("\nRestartPreventExitStatus=%d\n", exitCodeNeedsOperator)) {
+		if err != nil ||
+			!strings.Contains(string(unit), fmt.Sprintf("\nRestartPreventExitStatus=%d\n", exitCodeNeedsOperator)) {
 			t.Errorf("the %s unit restarts after exit status %d; error: %v", server, exitCodeNeedsOperator, err)
 		}
 	}

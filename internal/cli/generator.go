@@ -64,8 +64,10 @@ func newGeneratorCommand() *cobra.Command {
 		},
 	}
 	command.Flags().IntVar(&threadCount, "threads", workload.MaxShardThreadCount, "most threads that run Go code")
-	command.Flags().StringVar(&directory, "dir", "", "take commands from standard input, and write the history file into this directory")
-	command.Flags().StringVar(&address, "connect", "", "take commands from cutover bench --generators at this address, and send it the history")
+	command.Flags().StringVar(&directory, "dir", "",
+		"take commands from standard input, and write the history file into this directory")
+	command.Flags().StringVar(&address, "connect", "",
+		"take commands from cutover bench --generators at this address, and send it the history")
 	command.Flags().StringVar(&debugAddress, "debug-listen", "", "serve /metrics and /debug/pprof at this host:port")
 	addIdentityFlag(command.Flags())
 	addInsecureFlag(command.Flags())

@@ -23,7 +23,9 @@ const (
 )
 
 func addIdentityFlag(flags *pflag.FlagSet) {
-	flags.String(identityFlag, "", "use mutual TLS with the ca.crt, tls.crt and tls.key in this `directory` (with a plan, the default is in its certs tree)")
+	flags.String(identityFlag, "",
+		"use mutual TLS with the ca.crt, tls.crt and tls.key in this `directory` (with a plan, the default is in "+
+			"its certs tree)")
 }
 
 func addInsecureFlag(flags *pflag.FlagSet) {
@@ -42,7 +44,8 @@ func loadPolicy(command *cobra.Command, root string, expected ...security.Identi
 	insecure, _ := command.Flags().GetBool(insecureFlag) // A command without the flag is never insecure.
 	credentials, err := security.Load(getIdentityDirectory(command, root, expected[0]), expected...)
 	bindHost, _ := command.Flags().GetString(bindHostFlag) // Only servers have the flag.
-	return security.Policy{Credentials: credentials, Insecure: insecure, BindHost: bindHost, Logger: newServerLogger()}, err
+	return security.Policy{Credentials: credentials, Insecure: insecure, BindHost: bindHost, Logger: newServerLogger()},
+		err
 }
 
 // loadServerPolicy is loadPolicy for a server, which follows changes to its certificates and exports their expiry.
@@ -76,7 +79,8 @@ func listenForDebug(command *cobra.Command, address string) (net.Listener, error
 	var policy security.Policy
 	var err error
 	if !security.IsLoopback(address) {
-		policy, err = loadPolicy(command, "", security.Identity{Role: security.RoleNode}, security.Identity{Role: security.RoleBridge},
+		policy, err = loadPolicy(command, "", security.Identity{Role: security.RoleNode},
+			security.Identity{Role: security.RoleBridge},
 			security.Identity{Role: security.RoleGateway}, certs.Orchestrator)
 	}
 	// Nobody else dials this address by name, so the flag gives the host to listen on.

@@ -46,10 +46,14 @@ On a cluster that already holds a keyspace it changes nothing.`,
 	flags := command.Flags()
 	flags.StringVar(&options.path, "plan", defaultPlanPath, "plan `file`")
 	flags.StringVar(&options.site, "site", "", "`name` of the site; required if the plan has several")
-	flags.BoolVar(&options.assumeEmpty, "assume-empty", false, "proceed if the target or the orchestrator does not answer within --timeout; if either has the site's keyspace, the site then has two")
-	flags.StringSliceVar(&options.endpoints, "endpoints", nil, "comma-separated `addresses` of one cluster, instead of --plan")
+	flags.BoolVar(&options.assumeEmpty, "assume-empty", false,
+		"proceed if the target or the orchestrator does not answer within --timeout; if either has the site's "+
+			"keyspace, the site then has two")
+	flags.StringSliceVar(&options.endpoints, "endpoints", nil,
+		"comma-separated `addresses` of one cluster, instead of --plan")
 	flags.StringVar(&options.protocol, "protocol", "", "protocol of --endpoints: v1 or v2")
-	flags.DurationVar(&options.timeout, "timeout", 10*time.Second, "timeout for the answers, and again for the cluster's commit")
+	flags.DurationVar(&options.timeout, "timeout", 10*time.Second,
+		"timeout for the answers, and again for the cluster's commit")
 	addIdentityFlag(flags)
 	for _, name := range []string{"plan", "site", "assume-empty"} {
 		command.MarkFlagsMutuallyExclusive("endpoints", name)
@@ -90,15 +94,20 @@ func (o *initOptions) runInit(command *cobra.Command) error {
 	case errors.Is(err, core.ErrEmptinessUnknown) && o.assumeEmpty:
 		printLine(command.ErrOrStderr(), "proceeding because of --assume-empty, although %s", err.Error())
 	case errors.Is(err, core.ErrEmptinessUnknown):
-		return fmt.Errorf("init of site %s refused: %w; start those processes, or pass --assume-empty if they have never held this site's data", site.Name, err)
+		return fmt.Errorf(
+			"init of site %s refused: %w; start those processes, or pass --assume-empty if they have never held "+
+				"this site's data", site.Name, err)
 	case err != nil:
 		return fmt.Errorf("init of site %s refused: %w", site.Name, err)
 	}
-	return o.initializeCluster(command, cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
+	return o.initializeCluster(command, cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints},
+		dial)
 }
 
 // waitForInitDecision repeats core.CheckInit while an answer is missing, for at most o.timeout.
-func (o *initOptions) waitForInitDecision(ctx context.Context, migration *plan.Plan, site plan.Site, dial network.DialFunc) error {
+func (o *initOptions) waitForInitDecision(
+	ctx context.Context, migration *plan.Plan, site plan.Site, dial network.DialFunc,
+) error {
 	deadline := time.Now().Add(o.timeout)
 	observers, stop := startObservers(ctx, []plan.Site{site}, dial)
 	defer stop()
@@ -115,7 +124,8 @@ func (o *initOptions) waitForInitDecision(ctx context.Context, migration *plan.P
 			}
 		}
 		err := core.CheckInit(site, observers[0].GetObservation(), view)
-		if !errors.Is(err, core.ErrEmptinessUnknown) && !errors.Is(err, core.ErrSourceUnavailable) || time.Now().After(deadline) {
+		if !errors.Is(err, core.ErrEmptinessUnknown) && !errors.Is(err, core.ErrSourceUnavailable) ||
+			time.Now().After(deadline) {
 			return err
 		}
 		if !wakeup.Sleep(ctx, initPollInterval) {
@@ -144,12 +154,16 @@ func (o *initOptions) initializeCluster(command *cobra.Command, address cluster.
 	case errors.Is(err, kv.ErrRefused):
 		printLine(command.OutOrStdout(), "%s; nothing changed", err.Error())
 	case errors.Is(err, context.DeadlineExceeded):
-		return fmt.Errorf("init was not confirmed within --timeout %v; check that every node of the cluster runs, and repeat it: %w", o.timeout, err)
+		return fmt.Errorf(
+			"init was not confirmed within --timeout %v; check that every node of the cluster runs, and repeat it: %w",
+			o.timeout, err)
 	case err != nil:
 		return fmt.Errorf("init failed: %w", err)
 	default:
-		printLine(command.OutOrStdout(), "created keyspace %d on cluster %s", status.Control.Link.Keyspace, status.Cluster)
-		printLine(command.OutOrStdout(), "next: pin it, with \"keyspace: %d\" in the plan's site, and in each client's configuration",
+		printLine(command.OutOrStdout(), "created keyspace %d on cluster %s", status.Control.Link.Keyspace,
+			status.Cluster)
+		printLine(command.OutOrStdout(),
+			"next: pin it, with \"keyspace: %d\" in the plan's site, and in each client's configuration",
 			status.Control.Link.Keyspace)
 	}
 	return nil

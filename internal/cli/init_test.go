@@ -13,6 +13,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -30,19 +31,18 @@ type initFixture struct {
 func startInitFixture(t *testing.T) *initFixture {
 	t.Parallel()
 	directory := t.TempDir()
-	config := testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, Groups: []string{"web"}, TLS: true}
-	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(t, err)
-	t.Cleanup(func() { bed.Close() })
+	bed := testsite.Start(t, testbed.Config{Directory: directory, Groups: []string{"web"}, TLS: true})
 	f := &initFixture{
 		T: t, bed: bed, planFlag: "--plan=" + filepath.Join(directory, testbed.PlanFile),
-		source: bed.Select(0, testbed.RoleSource), target: bed.Select(0, testbed.RoleTarget), orchestrators: bed.Select(0, testbed.RoleOrchestrator),
+		source: bed.Select(0, testbed.RoleSource), target: bed.Select(0, testbed.RoleTarget),
+		orchestrators: bed.Select(0, testbed.RoleOrchestrator),
 	}
 	f.waitForOutput(true, "would move", "preflight", f.planFlag)
 	return f
 }
 
-// checkOutput runs a command, and compares its success and its output, which includes its error, with the expected ones.
+// checkOutput runs a command, and compares its success and its output, which includes its error, with the expected
+// ones.
 func (f *initFixture) checkOutput(succeeds bool, pattern string, arguments ...string) error {
 	var output bytes.Buffer
 	command := newRootCommand()
@@ -52,8 +52,10 @@ func (f *initFixture) checkOutput(succeeds bool, pattern string, arguments ...st
 	ctx, cancel := context.WithTimeout(f.Context(), 2*time.Minute)
 	defer cancel()
 	err := command.ExecuteContext(ctx)
-	if text := fmt.Sprint(output.String(), err); (err == nil) != succeeds || !regexp.MustCompile(pattern).MatchString(text) {
-		return fmt.Errorf("cutover %v printed %q; expected a match of %q and success: %t", arguments, text, pattern, succeeds)
+	if text := fmt.Sprint(output.String(), err); (err == nil) != succeeds ||
+		!regexp.MustCompile(pattern).MatchString(text) {
+		return fmt.Errorf("cutover %v printed %q; expected a match of %q and success: %t", arguments, text, pattern,
+			succeeds)
 	}
 	return nil
 }
@@ -66,7 +68,9 @@ func (f *initFixture) requireOutput(succeeds bool, pattern string, arguments ...
 // waitForOutput repeats a command while processes are starting.
 func (f *initFixture) waitForOutput(succeeds bool, pattern string, arguments ...string) {
 	f.Helper()
-	testsupport.RequireNoError(f, testbed.WaitUntil(f.Context(), time.Minute, func(context.Context) error { return f.checkOutput(succeeds, pattern, arguments...) }))
+	testsupport.RequireNoError(f, testbed.WaitUntil(f.Context(), time.Minute, func(context.Context) error {
+		return f.checkOutput(succeeds, pattern, arguments...)
+	}))
 }
 
 func (f *initFixture) restartEmpty(processes testbed.Processes) {
@@ -89,7 +93,8 @@ func TestOnlyInitCreatesAKeyspace(t *testing.T) {
 
 	f.restartEmpty(f.source)
 	f.waitForOutput(false, "cluster source holds no keyspace; next: cutover init", "preflight", f.planFlag)
-	f.waitForOutput(false, "cluster source holds no keyspace.*cutover init", "kv", "put", "key", "value", "--timeout=500ms", f.planFlag)
+	f.waitForOutput(false, "cluster source holds no keyspace.*cutover init", "kv", "put", "key", "value",
+		"--timeout=500ms", f.planFlag)
 	f.source.Kill()()
 
 	restart := f.target.Kill()
@@ -97,7 +102,8 @@ func TestOnlyInitCreatesAKeyspace(t *testing.T) {
 	restart()
 	f.orchestrators.Kill()
 	f.waitForOutput(false, "no orchestrator leader.*--assume-empty", "init", "--timeout=300ms", f.planFlag)
-	f.requireOutput(true, `created keyspace \d+ on cluster source`, "init", "--assume-empty", "--timeout=3s", f.planFlag)
+	f.requireOutput(true, `created keyspace \d+ on cluster source`, "init", "--assume-empty", "--timeout=3s",
+		f.planFlag)
 	f.requireOutput(true, "", "kv", "put", "key", "new", f.planFlag)
 }
 
@@ -105,15 +111,20 @@ func TestInitIsRefusedAfterASeed(t *testing.T) {
 	f := startInitFixture(t)
 	f.waitForOutput(true, "", "seed", f.planFlag)
 	f.restartEmpty(f.source)
-	f.requireOutput(false, `cluster target holds the site's keyspace \d+`, "init", "--assume-empty", "--timeout=1m", f.planFlag)
+	f.requireOutput(false, `cluster target holds the site's keyspace \d+`, "init", "--assume-empty", "--timeout=1m",
+		f.planFlag)
 
 	// --endpoints cannot know of the migration.
 	f.requireOutput(true, "created keyspace", append(f.listInitEndpointsArguments(), "--timeout=1m")...)
-	f.waitForOutput(false, `cluster source holds keyspace \d+, but cluster target holds keyspace \d+`, "preflight", f.planFlag)
-	f.waitForOutput(false, `different keyspaces: cluster \w+ at \S+ holds keyspace \d+, but the client found keyspace \d+`, "kv", "get", "key", "--timeout=2s", f.planFlag)
+	f.waitForOutput(false, `cluster source holds keyspace \d+, but cluster target holds keyspace \d+`, "preflight",
+		f.planFlag)
+	f.waitForOutput(false,
+		`different keyspaces: cluster \w+ at \S+ holds keyspace \d+, but the client found keyspace \d+`, "kv", "get",
+		"key", "--timeout=2s", f.planFlag)
 
 	f.bed.Select(0, testbed.RoleBridge).Terminate()
-	f.waitForOutput(false, `different keyspaces: .*\d+ and \d+|different keyspaces: .*keyspace \d+.*keyspace \d+`, "serve", "bridge", "--name=bridge-1", f.planFlag)
+	f.waitForOutput(false, `different keyspaces: .*\d+ and \d+|different keyspaces: .*keyspace \d+.*keyspace \d+`,
+		"serve", "bridge", "--name=bridge-1", f.planFlag)
 	f.restartEmpty(append(f.source, f.target...))
 	f.requireOutput(false, "the orchestrator has recorded epoch", "init", "--assume-empty", "--timeout=1m", f.planFlag)
 }
@@ -167,5 +178,6 @@ func TestPinnedPlanOutlastsAnErasedSource(t *testing.T) {
 	f.waitForOutput(false, "the plan pins keyspace "+match[1], "init", "--assume-empty", f.planFlag)
 	f.target.Kill()
 	f.requireOutput(true, "created keyspace", append(f.listInitEndpointsArguments(), "--timeout=1m")...)
-	f.requireOutput(false, "the configuration pins keyspace "+match[1], "kv", "put", "key", "new", "--timeout=2s", f.planFlag)
+	f.requireOutput(false, "the configuration pins keyspace "+match[1], "kv", "put", "key", "new", "--timeout=2s",
+		f.planFlag)
 }

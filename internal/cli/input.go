@@ -2,7 +2,8 @@ package cli
 
 import "context"
 
-// readInput returns the result of read, unless ctx ends first. A read of standard input cannot be cancelled; it ends with the process.
+// readInput returns the result of read, unless ctx ends first. A read of standard input cannot be cancelled; it ends
+// with the process.
 func readInput(ctx context.Context, read func() ([]byte, error)) ([]byte, error) {
 	var data []byte
 	result := make(chan error, 1)

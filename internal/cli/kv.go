@@ -38,7 +38,8 @@ func newKVCommand() *cobra.Command {
 		Use:   "kv",
 		Short: "Read, write, watch and lock keys",
 		Long: "Read, write, watch and lock keys through the client library.\n\n" +
-			"By default a command uses the gateways or both clusters of a site of the plan, and follows a migration.\n" +
+			"By default a command uses the gateways or both clusters of a site of the plan, and follows a " +
+			"migration.\n" +
 			"With --endpoints it uses one cluster.",
 		Example: "  cutover kv put /config/color blue --plan plan.yaml\n" +
 			"  cutover kv get /config/ --prefix --endpoints 127.0.0.1:2379 --protocol v1",
@@ -48,15 +49,18 @@ func newKVCommand() *cobra.Command {
 	set := command.PersistentFlags()
 	set.StringVar(&flags.planPath, "plan", defaultPlanPath, "plan `FILE` that lists the clusters")
 	set.StringVar(&flags.site, "site", "", "site of the plan; required if it has several")
-	set.StringSliceVar(&flags.endpoints, "endpoints", nil, "comma-separated `ADDRESSES` of one cluster, instead of --plan")
+	set.StringSliceVar(&flags.endpoints, "endpoints", nil,
+		"comma-separated `ADDRESSES` of one cluster, instead of --plan")
 	set.StringVar(&flags.protocol, "protocol", "", "protocol of --endpoints: v1 or v2")
 	set.StringVar(&flags.group, "group", "", "client group to route with (default: the site's first group)")
-	set.Uint64Var(&flags.keyspace, "keyspace", 0, "use no cluster whose keyspace has another `ID` (default: the site's keyspace in the plan)")
+	set.Uint64Var(&flags.keyspace, "keyspace", 0,
+		"use no cluster whose keyspace has another `ID` (default: the site's keyspace in the plan)")
 	set.BoolVar(&flags.direct, "direct", false, "connect to the nodes even if the site has gateways")
 	set.DurationVar(&flags.timeout, "timeout", 10*time.Second, "timeout for connecting and for each request")
 	set.BoolVar(&flags.json, "json", false, "print one JSON object a line")
 	addIdentityFlag(set)
-	command.AddCommand(newKVGetCommand(flags), newKVPutCommand(flags), newKVDeleteCommand(flags), newKVWatchCommand(flags), newKVLockCommand(flags), newKVSupervisorCommand(), newKVLauncherCommand())
+	command.AddCommand(newKVGetCommand(flags), newKVPutCommand(flags), newKVDeleteCommand(flags),
+		newKVWatchCommand(flags), newKVLockCommand(flags), newKVSupervisorCommand(), newKVLauncherCommand())
 	return command
 }
 
@@ -85,7 +89,8 @@ func (f *kvFlags) buildConfig(command *cobra.Command) (client.Config, error) {
 		return config, err
 	}
 	for _, cluster := range site.ListClusters() {
-		config.Clusters = append(config.Clusters, client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints, Name: cluster.Name})
+		config.Clusters = append(config.Clusters,
+			client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints, Name: cluster.Name})
 	}
 	if !f.direct {
 		config.Gateways = site.ListDedicatedGateways()
@@ -105,7 +110,9 @@ func addCredentials(config client.Config, directory string) (_ client.Config, er
 }
 
 // runWithClient connects and calls run with a context that has the request timeout.
-func (f *kvFlags) runWithClient(command *cobra.Command, run func(requestCtx context.Context, store *client.Client) error) error {
+func (f *kvFlags) runWithClient(
+	command *cobra.Command, run func(requestCtx context.Context, store *client.Client) error,
+) error {
 	config, err := f.buildConfig(command)
 	if err != nil {
 		return err
@@ -155,7 +162,10 @@ type keyValueJSON struct {
 }
 
 func convertKeyValue(keyValue *kv.KeyValue, withValue bool) keyValueJSON {
-	converted := keyValueJSON{CreateRevision: keyValue.CreateRevision, ModRevision: keyValue.ModRevision, Version: keyValue.Version, Lease: keyValue.Lease}
+	converted := keyValueJSON{
+		CreateRevision: keyValue.CreateRevision, ModRevision: keyValue.ModRevision, Version: keyValue.Version,
+		Lease: keyValue.Lease,
+	}
 	converted.Key, converted.KeyBase64 = splitText(keyValue.Key)
 	if withValue {
 		converted.Value, converted.ValueBase64 = splitText(keyValue.Value)

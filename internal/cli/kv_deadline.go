@@ -25,19 +25,23 @@ const (
 	// deadlinePollInterval is below the 100 ms or more by which a lease's deadline precedes its expiry.
 	// The times are polled because Go's timers do not count a suspend.
 	deadlinePollInterval = 20 * time.Millisecond
-	// SIGTERM precedes the deadline by at most this fraction of the TTL. With a TTL of 5 s, a renewal may then take 2 s.
+	// SIGTERM precedes the deadline by at most this fraction of the TTL. With a TTL of 5 s, a renewal may then take 2
+	// s.
 	terminationDelayDivisor = 5
 )
 
 var errLeaseEnding = errors.New("no renewal of the lock's lease was confirmed in time, so the command was terminated")
 
-// signalSchedule holds the readings of bootclock.GetUptime at which a command is signalled, unless its lease is renewed.
+// signalSchedule holds the readings of bootclock.GetUptime at which a command is signalled, unless its lease is
+// renewed.
 type signalSchedule struct{ TerminateAt, KillAt time.Duration }
 
 // newSignalSchedule leaves SIGKILL at the lease's deadline, before which no other holder can begin.
 func newSignalSchedule(lease *client.Lease) signalSchedule {
 	killAt := bootclock.GetUptime() + time.Until(lease.GetDeadline())
-	return signalSchedule{TerminateAt: killAt - min(lockTerminationDelay, lease.GetTTL()/terminationDelayDivisor), KillAt: killAt}
+	return signalSchedule{
+		TerminateAt: killAt - min(lockTerminationDelay, lease.GetTTL()/terminationDelayDivisor), KillAt: killAt,
+	}
 }
 
 // sendSchedules writes the schedule to pipe after each renewal of lease, and closes that when ctx ends.

@@ -19,14 +19,16 @@ func newKVGetCommand(flags *kvFlags) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "get KEY",
 		Short: "Print a key's value, or the keys under a prefix",
-		Long:  "Print a key's value, and fail if the key does not exist. With --prefix, print each key and value, read at one revision.",
+		Long: "Print a key's value, and fail if the key does not exist. With --prefix, print each key and value, " +
+			"read at one revision.",
 		Example: "  cutover kv get /config/color --plan plan.yaml\n" +
 			"  cutover kv get /services/ --prefix --json --plan plan.yaml",
 		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().BoolVar(&isPrefix, "prefix", false, "read every key that starts with KEY")
 	command.Flags().BoolVar(&keysOnly, "keys-only", false, "print no values")
-	command.Flags().BoolVar(&monotonic, "monotonic", false, "read from one node without a quorum; the result may be stale")
+	command.Flags().BoolVar(&monotonic, "monotonic", false,
+		"read from one node without a quorum; the result may be stale")
 	command.Flags().Int64Var(&revision, "revision", 0, "read at this revision (default: the current one)")
 	command.Flags().Int64Var(&limit, "limit", 0, "read at most this many keys (default: all)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -50,14 +52,16 @@ func newKVGetCommand(flags *kvFlags) *cobra.Command {
 				} else if isPrefix {
 					format = "%[1]s\t%[2]s"
 				}
-				if err := flags.printResult(command.OutOrStdout(), convertKeyValue(&page[i], !keysOnly), format, page[i].Key, page[i].Value); err != nil {
+				if err := flags.printResult(command.OutOrStdout(), convertKeyValue(&page[i], !keysOnly), format,
+					page[i].Key, page[i].Value); err != nil {
 					return err
 				}
 			}
 			return nil
 		}
 		return flags.runWithClient(command, func(_ context.Context, store *client.Client) error {
-			readRevision, err := flags.readPages(command.Context(), store, selectKeys(arguments[0], isPrefix), printPage, options)
+			readRevision, err := flags.readPages(command.Context(), store, selectKeys(arguments[0], isPrefix),
+				printPage, options)
 			if err == nil && !found && !isPrefix {
 				return fmt.Errorf("key %q does not exist at revision %d", arguments[0], readRevision)
 			}
@@ -68,7 +72,10 @@ func newKVGetCommand(flags *kvFlags) *cobra.Command {
 }
 
 // readPages is RangePages with the timeout for each page, which excludes the time in visit.
-func (f *kvFlags) readPages(ctx context.Context, store *client.Client, keys kv.KeyRange, visit func([]kv.KeyValue) error, options []client.ReadOption) (kv.Revision, error) {
+func (f *kvFlags) readPages(
+	ctx context.Context, store *client.Client, keys kv.KeyRange, visit func([]kv.KeyValue) error,
+	options []client.ReadOption,
+) (kv.Revision, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(f.timeout, func() { cancel(context.DeadlineExceeded) })
@@ -101,7 +108,8 @@ func newKVPutCommand(flags *kvFlags) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return flags.printResult(command.OutOrStdout(), map[string]any{"revision": revision}, "written at revision %d", revision)
+				return flags.printResult(command.OutOrStdout(), map[string]any{"revision": revision},
+					"written at revision %d", revision)
 			})
 		},
 	}
@@ -111,7 +119,9 @@ func readValue(ctx context.Context, input io.Reader, arguments []string) ([]byte
 	if len(arguments) > 0 {
 		return []byte(arguments[0]), nil
 	}
-	value, err := readInput(ctx, func() ([]byte, error) { return io.ReadAll(io.LimitReader(input, kv.MaxRequestBytes+1)) })
+	value, err := readInput(ctx, func() ([]byte, error) {
+		return io.ReadAll(io.LimitReader(input, kv.MaxRequestBytes+1))
+	})
 	if err == nil && len(value) > kv.MaxRequestBytes {
 		err = fmt.Errorf("standard input exceeds the request limit of %d bytes", kv.MaxRequestBytes)
 	}
@@ -135,7 +145,8 @@ func newKVDeleteCommand(flags *kvFlags) *cobra.Command {
 				if err != nil {
 					return err
 				}
-				return flags.printResult(command.OutOrStdout(), map[string]any{"deleted_count": deletedCount, "revision": revision},
+				return flags.printResult(command.OutOrStdout(),
+					map[string]any{"deleted_count": deletedCount, "revision": revision},
 					"%d deleted at revision %d", deletedCount, revision)
 			})
 		},

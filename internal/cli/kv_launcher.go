@@ -14,8 +14,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// The supervisor can leave the job's session only after it has forked, or the command would not be in the job's process group.
-// It therefore starts a launcher, which waits until the supervisor has left and then replaces itself with the command.
+// The supervisor can leave the job's session only after it has forked, or the command would not be in the job's process
+// group. It therefore starts a launcher, which waits until the supervisor has left and then replaces itself with the
+// command.
 
 const launcherName = "launch"
 
@@ -39,7 +40,8 @@ func startCommand(arguments []string) (processID int, _ error) {
 	}
 	defer reader.Close()
 	defer writer.Close()
-	launcher := exec.Command(ownExecutable, append([]string{"kv", launcherName, fmt.Sprint(reader.Fd()), "--"}, arguments...)...)
+	launcher := exec.Command(ownExecutable,
+		append([]string{"kv", launcherName, fmt.Sprint(reader.Fd()), "--"}, arguments...)...)
 	launcher.Stdin, launcher.Stdout, launcher.Stderr = os.Stdin, os.Stdout, os.Stderr
 	launcher.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	// Pdeathsig follows the thread, not the process.

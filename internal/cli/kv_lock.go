@@ -25,12 +25,18 @@ func newKVLockCommand(flags *kvFlags) *cobra.Command {
 		Long: "Acquire a lock, print its fencing token, and hold it until interrupted.\n\n" +
 			"With COMMAND, hold the lock while it runs, with the token in $CUTOVER_FENCING_TOKEN.\n" +
 			"If the lock is lost, COMMAND and its descendants get SIGTERM, then SIGKILL, and this command fails.\n" +
-			"If the lease is not renewed, both signals precede its expiry.",
+			"If the lease is not renewed, both signals precede its expiry: SIGKILL comes when it lapses, and\n" +
+			"SIGTERM 2 s or a fifth of the TTL earlier, whichever is less. If this command is interrupted or\n" +
+			"killed, or its key is deleted, SIGTERM comes at once and SIGKILL within 2 s.\n\n" +
+			"If COMMAND fails, its descendants get SIGTERM 2 s later. The lock is released once they have ended,\n" +
+			"or after 12 s. They keep running if COMMAND succeeds, or if both this command and its\n" +
+			"\"kv supervise\" process get SIGKILL.",
 		Example: "  cutover kv lock /locks/backup --plan plan.yaml\n" +
 			"  cutover kv lock /locks/backup --no-wait --plan plan.yaml -- ./backup.sh",
 		Args: cobra.MinimumNArgs(1),
 	}
-	command.Flags().DurationVar(&ttl, "ttl", 10*time.Second, "time after which the lock of a crashed holder is released")
+	command.Flags().DurationVar(&ttl, "ttl", 10*time.Second,
+		"time after which the lock of a crashed holder is released")
 	command.Flags().BoolVar(&noWait, "no-wait", false, "fail if the lock is held")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx, stop := notifyOfTerminalSignals(command.Context())
@@ -68,7 +74,9 @@ func newKVLockCommand(flags *kvFlags) *cobra.Command {
 }
 
 // holdLock runs childArguments, or waits for an interrupt if it is empty. It fails if the lock is lost meanwhile.
-func (f *kvFlags) holdLock(command *cobra.Command, lease *client.Lease, lock *concurrency.Lock, childArguments []string) error {
+func (f *kvFlags) holdLock(
+	command *cobra.Command, lease *client.Lease, lock *concurrency.Lock, childArguments []string,
+) error {
 	ctx, cancel := context.WithCancel(command.Context())
 	defer cancel()
 	go func() {
@@ -83,7 +91,8 @@ func (f *kvFlags) holdLock(command *cobra.Command, lease *client.Lease, lock *co
 	switch {
 	case lock.Err() != nil:
 	case len(childArguments) == 0:
-		err = f.printResult(command.OutOrStdout(), map[string]any{"key": lock.GetKey(), "fencing_token": token}, "holding %s with fencing token %d", lock.GetKey(), token)
+		err = f.printResult(command.OutOrStdout(), map[string]any{"key": lock.GetKey(), "fencing_token": token},
+			"holding %s with fencing token %d", lock.GetKey(), token)
 		if err == nil {
 			<-ctx.Done()
 		}

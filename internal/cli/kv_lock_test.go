@@ -17,7 +17,8 @@ import (
 func TestLockCommandEndsWithItsDescendants(t *testing.T) {
 	testsupport.SkipIfShort(t)
 	// The worker is an orphan, has a session of its own, and ignores SIGTERM.
-	const script = `trap 'exit 1' USR1; (setsid sh -c 'trap "" TERM; echo $$ $0 $1; exec sleep 100' $PPID $$ &); sleep 100 & wait`
+	const script = `trap 'exit 1' USR1; ` +
+		`(setsid sh -c 'trap "" TERM; echo $$ $0 $1; exec sleep 100' $PPID $$ &); sleep 100 & wait`
 	for name, trigger := range map[string]struct {
 		signal    syscall.Signal
 		recipient string
@@ -38,7 +39,8 @@ func TestLockCommandEndsWithItsDescendants(t *testing.T) {
 			testsupport.RequireNoError(t, err)
 			defer reader.Close()
 			// The test itself may run under nohup.
-			arguments := slices.Concat([]string{"--default-signal=HUP", os.Args[0], "kv"}, f.flags, []string{"lock", "/lock", "--ttl", trigger.ttl, "--", "sh", "-c", script})
+			arguments := slices.Concat([]string{"--default-signal=HUP", os.Args[0], "kv"}, f.flags,
+				[]string{"lock", "/lock", "--ttl", trigger.ttl, "--", "sh", "-c", script})
 			holder := exec.CommandContext(f.ctx, "env", arguments...)
 			holder.Stdout, holder.SysProcAttr = writer, &syscall.SysProcAttr{Setpgid: true}
 			testsupport.RequireNoError(t, holder.Start())
@@ -60,7 +62,8 @@ func TestLockCommandEndsWithItsDescendants(t *testing.T) {
 				testsupport.RequireNoError(t, holder.Process.Signal(trigger.signal))
 			}
 			if trigger.signal == syscall.SIGSTOP {
-				for deadline := time.Now().Add(20 * time.Second); syscall.Kill(workerID, 0) == nil; time.Sleep(killInterval) {
+				for deadline := time.Now().Add(20 * time.Second); syscall.Kill(workerID,
+					0) == nil; time.Sleep(killInterval) {
 					if time.Now().After(deadline) {
 						t.Error("the worker outlives the lease of a stopped kv lock")
 						break
@@ -87,18 +90,21 @@ func TestLockCommandSparesItsCallersStoppedProcesses(t *testing.T) {
 until grep -q stopped /proc/$!/status; do sleep 0.01; done
 "$@"; grep State /proc/$!/status; kill -KILL $!`
 	f := startKVFixture(t, "v2")
-	arguments := slices.Concat([]string{"-c", script, "sh", os.Args[0], "kv"}, f.flags, []string{"lock", "/lock", "--", "true"})
+	arguments := slices.Concat([]string{"-c", script, "sh", os.Args[0], "kv"}, f.flags,
+		[]string{"lock", "/lock", "--", "true"})
 	caller := exec.CommandContext(f.ctx, "sh", arguments...)
 	caller.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if output, err := caller.CombinedOutput(); err != nil || string(output) != "State:\tT (stopped)\n" {
-		t.Errorf("the caller printed %q with error %v, expected only that its other process is still stopped", output, err)
+		t.Errorf("the caller printed %q with error %v, expected only that its other process is still stopped", output,
+			err)
 	}
 }
 
 func TestLockCommandStartsAfterItsSupervisorHasLeftTheSession(t *testing.T) {
 	f := startKVFixture(t, "v2")
 	for range 30 {
-		f.requireOutput("", "lock", "/lock", "--", "sh", "-c", `read -r _ _ _ _ _ session _ </proc/$PPID/stat; test $session = $PPID`)
+		f.requireOutput("", "lock", "/lock", "--", "sh", "-c",
+			`read -r _ _ _ _ _ session _ </proc/$PPID/stat; test $session = $PPID`)
 	}
 }
 
@@ -108,7 +114,8 @@ func TestFailedLockCommandKeepsTheEndOfItsLog(t *testing.T) {
 	// The logger reads only after the script has exited.
 	const script = `echo message | (while kill -0 $$ 2>/dev/null; do :; done; sleep 0.2; cat) & exit 255`
 	arguments := slices.Concat([]string{"kv"}, f.flags, []string{"lock", "/lock", "--", "sh", "-c", script})
-	if output, err := exec.CommandContext(f.ctx, os.Args[0], arguments...).Output(); err == nil || string(output) != "message\n" {
+	if output, err := exec.CommandContext(f.ctx, os.Args[0], arguments...).Output(); err == nil ||
+		string(output) != "message\n" {
 		t.Errorf("kv lock printed %q with error %v, expected the message and the script's failure", output, err)
 	}
 }
@@ -125,8 +132,9 @@ func TestTerminationOfDescendantsHasATimeout(t *testing.T) {
 }
 
 func TestLockIsHeldUntilACommandOfAnotherUserEnds(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	if os.Geteuid() != 0 {
-		t.Skip("only root can start a command as another user")
+		testsupport.SkipUnsupported(t, "only root can start a command as another user")
 	}
 	for _, killsSupervisor := range []bool{false, true} {
 		t.Run(fmt.Sprint("killsSupervisor=", killsSupervisor), func(t *testing.T) {
@@ -136,12 +144,13 @@ func TestLockIsHeldUntilACommandOfAnotherUserEnds(t *testing.T) {
 	}
 }
 
-// checkLockOutlastsCommand interrupts a `kv lock` that cannot signal its command, and whose standard error has no reader.
+// checkLockOutlastsCommand interrupts a `kv lock` that cannot signal its command, and whose standard error has no
+// reader.
 func checkLockOutlastsCommand(t *testing.T, killsSupervisor bool) {
-	testsupport.SkipIfShort(t)
 	f := startKVFixture(t, "v2")
 	script := fmt.Sprintf("echo $$ $PPID; exec sleep %v", (2*supervisorTimeout + 2*time.Second).Seconds())
-	arguments := slices.Concat([]string{"--bounding-set=-kill", os.Args[0], "kv"}, f.flags, []string{"lock", "/lock", "--", "setpriv", "--reuid=65534", "sh", "-c", script})
+	arguments := slices.Concat([]string{"--bounding-set=-kill", os.Args[0], "kv"}, f.flags,
+		[]string{"lock", "/lock", "--", "setpriv", "--reuid=65534", "sh", "-c", script})
 	holder := exec.CommandContext(t.Context(), "setpriv", arguments...)
 	output, err := holder.StdoutPipe()
 	testsupport.RequireNoError(t, err)
@@ -166,7 +175,8 @@ func TestLockCommandIsKilledBeforeItsLeaseCanExpire(t *testing.T) {
 	testsupport.SkipIfShort(t)
 	f := startKVFixture(t, "v2")
 	const script = `trap 'echo terminated' TERM; echo $$; while :; do sleep 0.05; done`
-	arguments := slices.Concat([]string{"kv"}, f.flags, []string{"lock", "/lock", "--ttl", "5s", "--", "sh", "-c", script})
+	arguments := slices.Concat([]string{"kv"}, f.flags,
+		[]string{"lock", "/lock", "--ttl", "5s", "--", "sh", "-c", script})
 	holder := exec.CommandContext(f.ctx, os.Args[0], arguments...)
 	output, err := holder.StdoutPipe()
 	testsupport.RequireNoError(t, err)

@@ -22,8 +22,9 @@ import (
 )
 
 // The command of `kv lock` runs under a supervisor: a second process of this binary that outlives a killed `kv lock`,
-// and adopts the command's orphans. Unlike a process group, it leaves the terminal alone, and no descendant can leave it.
-// The command stays in the process group of `kv lock`. The supervisor leaves it, so a signal to the job neither kills nor stops it.
+// and adopts the command's orphans. Unlike a process group, it leaves the terminal alone, and no descendant can leave
+// it. The command stays in the process group of `kv lock`. The supervisor leaves it, so a signal to the job neither
+// kills nor stops it.
 
 const (
 	supervisorName = "supervise"
@@ -31,15 +32,19 @@ const (
 	ownExecutable = "/proc/self/exe"
 	// killInterval separates the rounds of SIGKILL, each of which can miss a process that is being forked.
 	killInterval = 20 * time.Millisecond
-	// supervisorTimeout bounds the wait for descendants that SIGKILL does not end. The lock is held for as long as the command itself runs.
+	// supervisorTimeout bounds the wait for descendants that SIGKILL does not end. The lock is held for as long as the
+	// command itself runs.
 	supervisorTimeout = lockTerminationDelay + 10*time.Second
 	// A shell reports a process that a signal has ended as signalExitBase plus the signal's number.
 	signalExitBase = 128
 )
 
 // runSupervised runs arguments with the streams of command. If ctx or this process ends first, or lease
-// is about to lapse, all their processes are terminated. They are killed before it can expire, also if this process is stopped.
-func runSupervised(ctx context.Context, command *cobra.Command, arguments, environment []string, lease *client.Lease) error {
+// is about to lapse, all their processes are terminated. They are killed before it can expire, also if this process is
+// stopped.
+func runSupervised(
+	ctx context.Context, command *cobra.Command, arguments, environment []string, lease *client.Lease,
+) error {
 	if _, err := exec.LookPath(arguments[0]); err != nil {
 		return err
 	}
@@ -56,8 +61,10 @@ func runSupervised(ctx context.Context, command *cobra.Command, arguments, envir
 	sendCtx, stopSending := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopSending()
 	go sendSchedules(sendCtx, writer, lease)
-	supervisor := exec.CommandContext(ctx, ownExecutable, append([]string{"kv", supervisorName, fmt.Sprint(reader.Fd()), "--"}, arguments...)...)
-	supervisor.Stdin, supervisor.Stdout, supervisor.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
+	supervisor := exec.CommandContext(ctx, ownExecutable,
+		append([]string{"kv", supervisorName, fmt.Sprint(reader.Fd()), "--"}, arguments...)...)
+	supervisor.Stdin, supervisor.Stdout, supervisor.Stderr = command.InOrStdin(), command.OutOrStdout(),
+		command.ErrOrStderr()
 	supervisor.Env = environment
 	supervisor.Cancel = func() error { return supervisor.Process.Signal(syscall.SIGTERM) }
 	supervisor.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
@@ -95,7 +102,8 @@ func newKVSupervisorCommand() *cobra.Command {
 				// `kv lock` may have seen a renewal just in time, and must not report a terminated command as complete.
 				exitCode = cmp.Or(exitCode, signalExitBase+int(syscall.SIGTERM))
 			}
-			if stop(); err == nil {
+			stop()
+			if err == nil {
 				os.Exit(exitCode)
 			}
 			return err
@@ -111,7 +119,8 @@ func notifyOfTerminalSignals(ctx context.Context) (context.Context, context.Canc
 	return signal.NotifyContext(ctx, syscall.SIGQUIT, syscall.SIGHUP)
 }
 
-// catchBrokenPipes keeps a write to a standard stream without a reader from ending this process. Children would inherit an ignored SIGPIPE.
+// catchBrokenPipes keeps a write to a standard stream without a reader from ending this process. Children would inherit
+// an ignored SIGPIPE.
 func catchBrokenPipes() (stop func()) {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, syscall.SIGPIPE)
@@ -194,7 +203,8 @@ func terminateDescendants(reaped <-chan struct{}, sendSignal func(syscall.Signal
 		case <-reaped:
 			return
 		case <-timeout:
-			printError(os.Stderr, fmt.Errorf("some of the command's processes still run %v after SIGTERM; they may belong to another user", supervisorTimeout))
+			printError(os.Stderr, fmt.Errorf("some of the command's processes still run %v after SIGTERM; "+
+				"they may belong to another user", supervisorTimeout))
 			return
 		case <-time.After(killInterval):
 			if time.Since(terminatedAt) >= lockTerminationDelay || isKillDue() {

@@ -86,7 +86,8 @@ func TestKVCommands(t *testing.T) {
 			f.requireOutput("one\n", "get", "/a/1")
 			f.requireOutput("/a/1\tone\n", "get", "/a/", "--prefix", "--revision", "2")
 			f.requireOutput("/a/1\n/a/2\n", "get", "/a/", "--prefix", "--keys-only")
-			f.requireOutput(`{"key":"/a/2","value_base64":"/w==","create_revision":3,"mod_revision":3,"version":1}`+"\n", "get", "/a/2", "--json")
+			f.requireOutput(`{"key":"/a/2","value_base64":"/w==","create_revision":3,"mod_revision":3,"version":1}`+
+				"\n", "get", "/a/2", "--json")
 			f.requireOutput("2 deleted at revision 4\n", "del", "/a/", "--prefix")
 			f.requireError("does not exist", "get", "/a/1")
 			f.requireOutput("2\tput\t/a/1\tone\n4\tdelete\t/a/1\n", "watch", "/a/1", "--revision", "2", "--count", "2")
@@ -107,16 +108,19 @@ type blockedWriter struct {
 }
 
 func (w *blockedWriter) Write(line []byte) (int, error) {
-	if w.writeCount++; w.writeCount == 1 {
+	w.writeCount++
+	if w.writeCount == 1 {
 		time.Sleep(w.delay)
 	}
 	return len(line), nil
 }
 
 func TestGetTimeoutExcludesBlockedOutput(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	const batchCount = client.DefaultPageSize/kv.MaxTxnOps + 1
 	f := startKVFixture(t, "v2")
-	store, err := client.New(f.ctx, client.Config{Clusters: []client.Cluster{{Protocol: "v2", Endpoints: f.flags[1:2]}}})
+	store, err := client.New(f.ctx,
+		client.Config{Clusters: []client.Cluster{{Protocol: "v2", Endpoints: f.flags[1:2]}}})
 	testsupport.RequireNoError(t, err)
 	defer store.Close()
 	for batch := range batchCount {
@@ -131,14 +135,16 @@ func TestGetTimeoutExcludesBlockedOutput(t *testing.T) {
 	command.SetArgs(append([]string{"kv", "get", "/a/", "--prefix", "--timeout", output.delay.String()}, f.flags...))
 	command.SetOut(output)
 	if err := command.ExecuteContext(f.ctx); err != nil || output.writeCount != batchCount*kv.MaxTxnOps {
-		t.Errorf("get printed %d keys and returned %v; expected %d keys", output.writeCount, err, batchCount*kv.MaxTxnOps)
+		t.Errorf("get printed %d keys and returned %v; expected %d keys", output.writeCount, err,
+			batchCount*kv.MaxTxnOps)
 	}
 }
 
 func TestKVCommandsRejectInvalidFlags(t *testing.T) {
 	f := kvFixture{T: t, ctx: t.Context()}
 	f.requireError("open plan.yaml", "get", "key")
-	f.requireError("exclude each other", "get", "key", "--plan", "plan.yaml", "--endpoints", "127.0.0.1:1", "--protocol", "v1")
+	f.requireError("exclude each other", "get", "key", "--plan", "plan.yaml", "--endpoints", "127.0.0.1:1",
+		"--protocol", "v1")
 	f.requireError("require each other", "get", "key", "--endpoints", "127.0.0.1:1")
 	f.requireError("v3", "get", "key", "--endpoints", "127.0.0.1:1", "--protocol", "v3")
 	f.requireError("read plan", "get", "key", "--plan", t.TempDir()+"/missing.yaml")
@@ -148,5 +154,6 @@ func TestKVCommandsRejectInvalidFlags(t *testing.T) {
 }
 
 func TestKVRefusesAnotherKeyspaceThanItsPin(t *testing.T) {
-	startKVFixture(t, "v1").requireError("but the configuration pins keyspace 7", "put", "key", "value", "--keyspace", "7")
+	startKVFixture(t, "v1").requireError("but the configuration pins keyspace 7", "put", "key", "value", "--keyspace",
+		"7")
 }

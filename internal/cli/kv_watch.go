@@ -29,7 +29,8 @@ func newKVWatchCommand(flags *kvFlags) *cobra.Command {
 			return fmt.Errorf("--revision is %d and --count is %d; neither may be negative", startRevision, eventLimit)
 		}
 		return flags.runWithClient(command, func(requestCtx context.Context, store *client.Client) error {
-			watch, err := store.Watch(requestCtx, selectKeys(arguments[0], isPrefix), client.WatchOptions{StartRevision: kv.Revision(startRevision)})
+			watch, err := store.Watch(requestCtx, selectKeys(arguments[0], isPrefix),
+				client.WatchOptions{StartRevision: kv.Revision(startRevision)})
 			if err != nil {
 				return err
 			}
@@ -42,7 +43,8 @@ func newKVWatchCommand(flags *kvFlags) *cobra.Command {
 				}
 				for i := range events {
 					eventCount++
-					if err := flags.printEvent(command.OutOrStdout(), &events[i]); err != nil || eventCount == eventLimit {
+					if err := flags.printEvent(command.OutOrStdout(), &events[i]); err != nil ||
+						eventCount == eventLimit {
 						return err
 					}
 				}

@@ -39,7 +39,8 @@ func TestFullDatabaseRefusesOnlyGrowth(t *testing.T) {
 	requireResult("a transaction that puts", err, rpctypes.ErrNoSpace)
 	_, err = stock.Grant(f.ctx, 600)
 	requireResult("a grant", err, rpctypes.ErrNoSpace)
-	if _, err = f.runCommand("", "put", "other", "value"); err == nil || !strings.Contains(err.Error(), "limit of 10000 bytes") {
+	if _, err = f.runCommand("", "put", "other", "value"); err == nil ||
+		!strings.Contains(err.Error(), "limit of 10000 bytes") {
 		t.Fatalf("kv put returned %v; expected it to name the limit", err)
 	}
 
@@ -69,7 +70,8 @@ func TestWriteWithOversizedReplyIsRefusedThroughEtcdAPI(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	ops := append(slices.Repeat([]clientv3.Op{clientv3.OpGet("key")}, 40), clientv3.OpPut("other", ""))
 	_, err = stock.Txn(f.ctx).Then(ops...).Commit()
-	if status.Code(err) != codes.ResourceExhausted || !strings.Contains(err.Error(), "not executed: its reply would exceed the limit of 33554432 bytes") {
+	if status.Code(err) != codes.ResourceExhausted ||
+		!strings.Contains(err.Error(), "not executed: its reply would exceed the limit of 33554432 bytes") {
 		t.Fatalf("the transaction returned %v; expected it to name the limit on its reply", err)
 	}
 	read, err := stock.Get(f.ctx, "other")

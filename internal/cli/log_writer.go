@@ -19,7 +19,8 @@ const (
 // serverLog carries every log line of the process to standard error.
 var serverLog = &logWriter{destination: os.Stderr}
 
-// logWriter passes lines to destination in order and never blocks, because the Raft loop and holders of locks write logs.
+// logWriter passes lines to destination in order and never blocks, because the Raft loop and holders of locks write
+// logs.
 type logWriter struct {
 	destination io.Writer
 
@@ -66,7 +67,8 @@ func (w *logWriter) takeQueue() *bytes.Buffer {
 		close(w.drained)
 		w.drained = nil
 	} else if w.droppedCount > 0 {
-		slog.New(slog.NewJSONHandler(lines, nil)).Warn("dropped log lines, because standard error was blocked", "count", w.droppedCount)
+		slog.New(slog.NewJSONHandler(lines, nil)).Warn("dropped log lines, because standard error was blocked", "count",
+			w.droppedCount)
 	}
 	w.queued, w.droppedCount = nil, 0
 	return lines

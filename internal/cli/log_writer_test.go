@@ -29,7 +29,8 @@ func TestBlockedLogDestinationBlocksNoCaller(t *testing.T) {
 		for decoder := json.NewDecoder(reader); decoder.More(); {
 			var line struct{ Index, Count int }
 			testsupport.RequireNoError(t, decoder.Decode(&line))
-			if droppedCount += line.Count; line.Count > 0 {
+			droppedCount += line.Count
+			if line.Count > 0 {
 				continue
 			}
 			if line.Index != writtenCount+droppedCount {
@@ -38,7 +39,8 @@ func TestBlockedLogDestinationBlocksNoCaller(t *testing.T) {
 			writtenCount++
 		}
 		if droppedCount == 0 || writtenCount+droppedCount != lineCount {
-			t.Fatalf("%d lines were written and %d dropped, expected %d in total and some dropped", writtenCount, droppedCount, lineCount)
+			t.Fatalf("%d lines were written and %d dropped, expected %d in total and some dropped", writtenCount,
+				droppedCount, lineCount)
 		}
 	})
 }

@@ -15,7 +15,7 @@ import (
 
 func newMatrixCommand() *cobra.Command {
 	var options matrix.Options
-	var scenarioDirectory, pattern string
+	var scenarioDirectory, pattern, clientKind string
 	var seed uint64
 	var shard, shardCount int
 	var listOnly, usesEtcd bool
@@ -25,8 +25,9 @@ func newMatrixCommand() *cobra.Command {
 		Short: "Run every fault scenario, and each fault on each role in each phase",
 		Long: "Runs the fault scenarios and the generated fault matrix, each case as one 'cutover bench'.\n" +
 			"The exit code is 0 only if every case passes.",
-		Example: "  cutover matrix --scale 0.02 --parallel 8\n  cutover matrix --shard 3 --shard-count 30\n  cutover matrix --run 'herd|matrix-017' --list",
-		Args:    cobra.NoArgs,
+		Example: "  cutover matrix --scale 0.02 --parallel 8\n  cutover matrix --shard 3 --shard-count 30\n" +
+			"  cutover matrix --run 'herd|matrix-017' --list",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.Parallelism < 1 {
 				return fmt.Errorf("--parallel must be at least 1, got %d", options.Parallelism)
@@ -37,6 +38,9 @@ func newMatrixCommand() *cobra.Command {
 			listCases := matrix.ListCases
 			if usesEtcd {
 				listCases, options.BenchArguments = matrix.ListEtcdCases, listEtcdProgramArguments(programs)
+			}
+			if clientKind != "" {
+				options.BenchArguments = append(options.BenchArguments, "--client", clientKind)
 			}
 			cases, err := listCases(scenarioDirectory, options.Scale, seed)
 			if err != nil {
@@ -75,10 +79,13 @@ func newMatrixCommand() *cobra.Command {
 	flags.Float64Var(&options.Scale, "scale", 0.25, "multiplier of the load")
 	flags.Uint64Var(&seed, "seed", 1, "seed of the load, the fault times and the combination of faults into runs")
 	flags.StringVar(&pattern, "run", "", "run only the cases whose name matches this regular expression")
+	flags.StringVar(&clientKind, "client", "",
+		"make every group use this client: library or etcd (default: as the scenario says)")
 	flags.IntVar(&shard, "shard", 0, "run only the cases whose index modulo --shard-count is this number")
 	flags.IntVar(&shardCount, "shard-count", 1, "number of shards")
 	flags.IntVar(&options.Parallelism, "parallel", 1, "number of concurrent cases")
-	flags.StringVar(&options.Directory, "dir", "", "keep each case's scenario, report and logs in this empty directory (default: a new temporary one)")
+	flags.StringVar(&options.Directory, "dir", "",
+		"keep each case's scenario, report and logs in this empty directory (default: a new temporary one)")
 	flags.BoolVar(&listOnly, "list", false, "list the cases and their faults instead of running them")
 	flags.BoolVar(&usesEtcd, "etcd", false, "run the cases of a migration from unmodified etcd instead")
 	addEtcdProgramFlags(command, &programs)
@@ -94,7 +101,9 @@ func selectCases(cases []matrix.Case, pattern string, shard, shardCount int) ([]
 		return nil, fmt.Errorf("--run: %w", err)
 	}
 	var selected []matrix.Case
-	for index, c := range slices.DeleteFunc(cases, func(c matrix.Case) bool { return !expression.MatchString(c.Name) }) {
+	for index, c := range slices.DeleteFunc(cases, func(c matrix.Case) bool {
+		return !expression.MatchString(c.Name)
+	}) {
 		if index%shardCount == shard {
 			selected = append(selected, c)
 		}

@@ -24,13 +24,14 @@ func (n measuredNode) Do(ctx context.Context, request *kv.Request) (*kv.Response
 }
 
 // DoBatch implements kv.BatchService. The caller passes each request without a response to Do.
-func (n measuredNode) DoBatch(ctx context.Context, requests []*kv.Request, responses []*kv.Response) {
+func (n measuredNode) DoBatch(ctx context.Context, requests []*kv.Request, responses []*kv.Response) error {
 	start := time.Now()
-	n.Node.DoBatch(ctx, requests, responses)
+	err := n.Node.DoBatch(ctx, requests, responses)
 	duration := time.Since(start)
 	for index, request := range requests {
 		if responses[index] != nil {
 			n.latency.ObserveRequest(request, duration)
 		}
 	}
+	return err
 }

@@ -16,7 +16,7 @@ import (
 
 const (
 	memberStatusTimeout = 2 * time.Second
-	// declarationTimeout covers a node's poll in progress and the two that follow, each with a silent member.
+	// declarationTimeout covers a node's poll in progress and the two that follow, each with an unresponsive member.
 	declarationTimeout = 8 * time.Second
 )
 
@@ -28,8 +28,8 @@ func newMemberCommand() *cobra.Command {
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
-	command.AddCommand(newMemberListCommand(), newMemberAddCommand(), newMemberRemoveCommand(), newMemberReplaceCommand(),
-		newDeclareDestroyedCommand())
+	command.AddCommand(newMemberListCommand(), newMemberAddCommand(), newMemberRemoveCommand(),
+		newMemberReplaceCommand(), newDeclareDestroyedCommand())
 	return command
 }
 
@@ -43,7 +43,8 @@ that only their disks hold is lost.
 
 It is refused while one of them answers, and applies to this restart only. A declared
 member can rejoin only with an empty data directory; with its old one it exits.`,
-		Example: "  cutover member declare-destroyed n5 --cluster old\n  cutover member declare-destroyed o3 --orchestrator\n" +
+		Example: "  cutover member declare-destroyed n5 --cluster old\n" +
+			"  cutover member declare-destroyed o3 --orchestrator\n" +
 			"  cutover member declare-destroyed n3 --endpoints 10.0.0.1:2379,10.0.0.2:2379,10.0.0.3:2379 --protocol v1",
 		Args: cobra.MinimumNArgs(1),
 	}
@@ -54,7 +55,8 @@ member can rejoin only with an empty data directory; with its old one it exits.`
 			return err
 		}
 		defer closeMembers()
-		message, err := declareDestroyed(command.Context(), members, slices.Compact(slices.Sorted(slices.Values(names))))
+		message, err := declareDestroyed(command.Context(), members,
+			slices.Compact(slices.Sorted(slices.Values(names))))
 		if err == nil {
 			printLine(command.OutOrStdout(), "%s", message)
 		}
@@ -94,7 +96,8 @@ func declareDestroyed(ctx context.Context, members []groupMember, names []string
 	if len(waiterNames) == 0 {
 		return "no member waits for another; nothing changed", nil
 	}
-	return fmt.Sprintf("continuing without %s: %s", strings.Join(names, " and "), strings.Join(waiterNames, ", ")), group.Wait()
+	return fmt.Sprintf("continuing without %s: %s", strings.Join(names, " and "), strings.Join(waiterNames, ", ")),
+		group.Wait()
 }
 
 // collectMemberViews returns a zero view for each member that does not answer, and an error if none does.

@@ -20,9 +20,9 @@ import (
 
 const (
 	defaultMemberTimeout = 30 * time.Minute
-	newMemberHelp        = `First add the client address of each new node to the cluster's endpoints in the plan, and start it with a
-new name, an empty data directory, and --peers that list the present members and itself. It catches up
-as a learner, and only then votes.`
+	newMemberHelp        = `First add the client address of each new node to the cluster's endpoints in the plan, and
+start it with a new name, an empty data directory, and --peers that list the present members and itself.
+It catches up as a learner, and only then votes.`
 	repeatHelp = "The cluster must not be in a migration. Repeat an interrupted command to finish it."
 )
 
@@ -81,12 +81,14 @@ func newMemberChangeCommand(command *cobra.Command, newRequest func(names []stri
 	options, timeout := addMemberGroupFlags(command, false), defaultMemberTimeout
 	command.Flags().BoolVar(&options.asJSON, "json", false, "print the result as JSON")
 	if newRequest != nil {
-		command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "run the checks and list the steps, and change nothing")
+		command.Flags().BoolVar(&options.isDryRun, "dry-run", false,
+			"run the checks and list the steps, and change nothing")
 		command.Flags().DurationVar(&timeout, "timeout", timeout, "stop waiting after this `duration`")
 	}
 	command.RunE = func(command *cobra.Command, names []string) error {
 		if len(slices.Compact(slices.Sorted(slices.Values(names)))) != len(names) {
-			return withExitCode(exitCodeMisuse, fmt.Errorf("the names %q are not distinct; a new node needs a new name", names))
+			return withExitCode(exitCodeMisuse,
+				fmt.Errorf("the names %q are not distinct; a new node needs a new name", names))
 		}
 		if timeout <= 0 {
 			return withExitCode(exitCodeMisuse, fmt.Errorf("--timeout is %v, expected a positive duration", timeout))
@@ -132,7 +134,8 @@ func newMemberProgressPrinter(writer io.Writer) func(step, wait string) {
 	printed := started
 	return func(step, wait string) {
 		if wait != "" {
-			if step += ": " + wait; time.Since(printed) < progressInterval {
+			step += ": " + wait
+			if time.Since(printed) < progressInterval {
 				return
 			}
 		}
@@ -148,9 +151,11 @@ func listFollowUps(ctx context.Context, group selectedGroup, result membership.R
 	for _, member := range result.Members {
 		peers = append(peers, member.Name+"="+member.PeerAddress)
 		endpoints = append(endpoints, cmp.Or(member.Address, "the address of "+member.Name))
-		isPlanCurrent = isPlanCurrent && (member.Address == "" || slices.Contains(group.cluster.Endpoints, member.Address))
+		isPlanCurrent = isPlanCurrent &&
+			(member.Address == "" || slices.Contains(group.cluster.Endpoints, member.Address))
 	}
-	next = append(next, "set --peers "+strings.Join(peers, ",")+" for the next start of every node; none needs a restart now")
+	next = append(next,
+		"set --peers "+strings.Join(peers, ",")+" for the next start of every node; none needs a restart now")
 	switch {
 	case group.migration == nil:
 	case !isPlanCurrent:
@@ -158,13 +163,16 @@ func listFollowUps(ctx context.Context, group selectedGroup, result membership.R
 			result.Cluster, strings.Join(endpoints, ", ")))
 	default:
 		if err := updateRunningPlan(ctx, group); err != nil {
-			next = append(next, fmt.Sprintf("run cutover resume when the orchestrator is used again; it has not taken the plan: %v", err))
+			next = append(next,
+				fmt.Sprintf("run cutover resume when the orchestrator is used again; it has not taken the plan: %v",
+					err))
 		}
 	}
 	return next
 }
 
-// updateRunningPlan submits the plan with a step that changes nothing else, if the orchestrator has other endpoints for the site.
+// updateRunningPlan submits the plan with a step that changes nothing else, if the orchestrator has other endpoints for
+// the site.
 func updateRunningPlan(ctx context.Context, group selectedGroup) error {
 	ctx, cancel := context.WithTimeout(ctx, declarationTimeout)
 	defer cancel()
@@ -191,14 +199,16 @@ func (r memberReport) print(writer io.Writer, isChange bool) error {
 	case isChange && len(r.Steps) == 0:
 		printLine(writer, "already done; cluster %s has these members:", r.Cluster)
 	case r.IsDryRun:
-		printLine(writer, "would %s; nothing changed; cluster %s would have these members:", strings.Join(r.Steps, ", "), r.Cluster)
+		printLine(writer, "would %s; nothing changed; cluster %s would have these members:",
+			strings.Join(r.Steps, ", "), r.Cluster)
 	case isChange:
 		printLine(writer, "done; cluster %s has these members:", r.Cluster)
 	}
 	table := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tROLE\tSTATE\tADDRESS\tPEER ADDRESS")
 	for _, member := range r.Members {
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", member.Name, member.Role, member.State, cmp.Or(member.Address, "unknown"), member.PeerAddress)
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", member.Name, member.Role, member.State,
+			cmp.Or(member.Address, "unknown"), member.PeerAddress)
 	}
 	err := table.Flush()
 	for _, next := range r.Next {

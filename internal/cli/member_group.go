@@ -44,7 +44,8 @@ func (m nodeMember) getView(ctx context.Context) (memberView, error) {
 		return memberView{}, err
 	}
 	if m.cluster != "" && status.Cluster != m.cluster {
-		return memberView{}, fmt.Errorf("node %s belongs to cluster %s, expected %s", status.Node, status.Cluster, m.cluster)
+		return memberView{},
+			fmt.Errorf("node %s belongs to cluster %s, expected %s", status.Node, status.Cluster, m.cluster)
 	}
 	wait := consensus.JoinWait{MissingMembers: status.MissingMembers, NeedsRestore: status.NeedsRestore}
 	return memberView{name: status.Node, connectedPeers: status.ConnectedPeers, wait: wait}, nil
@@ -85,10 +86,12 @@ func addMemberGroupFlags(command *cobra.Command, acceptsOrchestrator bool) *memb
 	flags.StringVar(&options.site, "site", "", "`name` of the site of --cluster; required if the plan has several")
 	flags.StringVar(&options.cluster, "cluster", "", "`name` of a cluster in the plan")
 	if acceptsOrchestrator {
-		flags.BoolVar(&options.isOrchestrator, "orchestrator", false, "the orchestrator's replicas, instead of --cluster")
+		flags.BoolVar(&options.isOrchestrator, "orchestrator", false,
+			"the orchestrator's replicas, instead of --cluster")
 		selectors = append(selectors, "orchestrator")
 	}
-	flags.StringSliceVar(&options.endpoints, "endpoints", nil, "comma-separated `addresses` of all nodes of one cluster, instead of --plan")
+	flags.StringSliceVar(&options.endpoints, "endpoints", nil,
+		"comma-separated `addresses` of all nodes of one cluster, instead of --plan")
 	flags.StringVar(&options.protocol, "protocol", "", "protocol of --endpoints: v1 or v2")
 	addIdentityFlag(flags)
 	command.MarkFlagsOneRequired(selectors...)
@@ -126,14 +129,19 @@ func (o *memberGroupOptions) selectGroup(command *cobra.Command) (group selected
 	}
 	var names []kv.ClusterName
 	for _, group.cluster = range group.site.ListClusters() {
-		if names = append(names, group.cluster.Name); group.cluster.Name == kv.ClusterName(o.cluster) {
+		names = append(names, group.cluster.Name)
+		if group.cluster.Name == kv.ClusterName(o.cluster) {
 			return group, refuseEtcdSite(group.site, "use etcdctl member, or --endpoints for a v2 target")
 		}
 	}
-	return group, withExitCode(exitCodeMisuse, fmt.Errorf("--cluster is %q; site %s has the clusters %q", o.cluster, group.site.Name, names))
+	return group,
+		withExitCode(exitCodeMisuse,
+			fmt.Errorf("--cluster is %q; site %s has the clusters %q", o.cluster, group.site.Name, names))
 }
 
-func (o *memberGroupOptions) connectMembers(command *cobra.Command) (members []groupMember, closeAll func(), err error) {
+func (o *memberGroupOptions) connectMembers(
+	command *cobra.Command,
+) (members []groupMember, closeAll func(), err error) {
 	group, err := o.selectGroup(command)
 	if err != nil {
 		return nil, nil, err

@@ -21,7 +21,8 @@ func TestDeclareDestroyedEndsTheWaitOfARestartedGroup(t *testing.T) {
 		processes testbed.Processes
 	}{{"--cluster source", f.source}, {"--orchestrator", f.orchestrators}} {
 		newCommand := func(name string, flags ...string) []string {
-			return slices.Concat([]string{"member", "declare-destroyed", name, f.planFlag}, strings.Fields(group.flag), flags)
+			return slices.Concat([]string{"member", "declare-destroyed", name, f.planFlag}, strings.Fields(group.flag),
+				flags)
 		}
 		lost, others := group.processes[0].Name, group.processes[1:]
 		f.requireOutput(false, lost+" answers; nothing changed", newCommand(lost)...)
@@ -32,7 +33,8 @@ func TestDeclareDestroyedEndsTheWaitOfARestartedGroup(t *testing.T) {
 
 		f.waitForOutput(false, "answers; nothing changed", newCommand(others[0].Name)...)
 		f.waitForOutput(false, "waits for the members", newCommand("unknown")...)
-		monitor := "--identity=" + certs.GetDirectory(f.bed.Plan.Certs, security.Identity{Role: security.RoleMonitor, Name: "default"})
+		monitor := "--identity=" + certs.GetDirectory(f.bed.Plan.Certs,
+			security.Identity{Role: security.RoleMonitor, Name: "default"})
 		f.waitForOutput(false, "not permitted|only an operator", newCommand(lost, monitor)...)
 		f.waitForOutput(true, "continuing without "+lost, newCommand(lost)...)
 		f.waitForOutput(true, "^acknowledged", "kv", "get", "key", f.planFlag)
@@ -49,6 +51,7 @@ func TestStatusNamesTheRestoreForCopiedDirectories(t *testing.T) {
 	start := f.source.Kill()
 	testsupport.RequireNoError(t, copies.ReplaceOriginals())
 	start()
-	f.waitForOutput(true, "ALERT +restore_needed: .*cluster source.*cutover restore --from-data-dir", "status", f.planFlag)
+	f.waitForOutput(true, "ALERT +restore_needed: .*cluster source.*cutover restore --from-data-dir", "status",
+		f.planFlag)
 	f.requireOutput(false, "", "kv", "get", "key", "--timeout=300ms", f.planFlag)
 }

@@ -11,7 +11,10 @@ func newPauseCommand() *cobra.Command {
 		Use:   "pause",
 		Short: "Hold moves, promote and retire where they are",
 		Long: `Hold moves, promote and retire where they are, on every site unless --site is given.
-Mirroring, seeding, rollback and automatic recovery continue.`,
+Mirroring, seeding, rollback and automatic recovery continue.
+
+The clusters store the pause too. If the primary has not done so within 0.4 s, the pause
+succeeds with a warning, because an orchestrator on reverted disks would forget it.`,
 		Example: "  cutover pause --plan plan.yaml",
 	})
 }

@@ -68,10 +68,12 @@ func (o *planOptions) reportPreflight(command *cobra.Command, step core.Step) er
 		if o.rollout != nil {
 			report.AddRollout(*o.rollout, index, observers[index].GetObservation())
 		}
-		report.Checks = slices.Concat([]core.Check{orchestratorCheck}, checkCertificates(credentials), checkBridges(ctx, site), report.Checks)
+		report.Checks = slices.Concat([]core.Check{orchestratorCheck}, checkCertificates(credentials, observers[index]),
+			checkBridges(ctx, site), report.Checks)
 		// With TLS a relay admits only the nodes.
 		if migration.Certs == "" {
-			report.Checks = append(report.Checks, checkRelayDestinations(ctx, site, observers[index].GetObservation())...)
+			report.Checks = append(report.Checks,
+				checkRelayDestinations(ctx, site, observers[index].GetObservation())...)
 		}
 		reports = append(reports, report)
 	}
@@ -105,9 +107,13 @@ func checkOrchestrator(ctx context.Context, migration *plan.Plan, dial network.D
 func checkBridges(ctx context.Context, site plan.Site) []core.Check {
 	var checks []core.Check
 	for _, bridge := range site.Bridges {
-		check := core.Check{Name: "bridge", Severity: core.SeverityPassed, Message: bridge.Name + " accepts connections on both relay addresses"}
+		check := core.Check{
+			Name: "bridge", Severity: core.SeverityPassed,
+			Message: bridge.Name + " accepts connections on both relay addresses",
+		}
 		if err := cmp.Or(dialRelay(ctx, bridge.SourceRelay), dialRelay(ctx, bridge.TargetRelay)); err != nil {
-			check.Severity, check.Message = core.SeverityWarning, fmt.Sprintf("%s is unreachable from here: %v", bridge.Name, err)
+			check.Severity, check.Message = core.SeverityWarning,
+				fmt.Sprintf("%s is unreachable from here: %v", bridge.Name, err)
 		}
 		checks = append(checks, check)
 	}
@@ -126,9 +132,12 @@ func checkRelayDestinations(ctx context.Context, site plan.Site, observation cor
 			isOtherInstance := func(view core.NodeView) bool {
 				return view.Status != nil && view.Status.IsLeader && view.Status.Instance.DiffersFrom(reply.Instance)
 			}
-			if expected := clusters[1-role].Name; reply.Cluster != expected || slices.ContainsFunc(observation[1-role], isOtherInstance) {
-				failures = append(failures, core.Check{Name: "bridge", Severity: core.SeverityFailed, Message: fmt.Sprintf(
-					"relay %s leads to a cluster named %s, which is not this plan's cluster %s; next: restart %s with this plan", address, reply.Cluster, expected, bridge.Name)})
+			if expected := clusters[1-role].Name; reply.Cluster != expected ||
+				slices.ContainsFunc(observation[1-role], isOtherInstance) {
+				failures = append(failures,
+					core.Check{Name: "bridge", Severity: core.SeverityFailed, Message: fmt.Sprintf(
+						"relay %s leads to a cluster named %s, which is not this plan's cluster %s; next: restart %s "+
+							"with this plan", address, reply.Cluster, expected, bridge.Name)})
 			}
 		}
 	}

@@ -31,11 +31,15 @@ func TestPreflightChecksWhereEachRelayLeads(t *testing.T) {
 	t.Cleanup(server.Wait)
 	site := plan.Site{
 		Source: plan.Cluster{Name: "old", Version: codec.V2}, Target: plan.Cluster{Name: "new", Version: codec.V2},
-		Bridges: []plan.Bridge{{Name: "bridge", SourceRelay: listener.Addr().String(), TargetRelay: listener.Addr().String()}},
+		Bridges: []plan.Bridge{
+			{Name: "bridge", SourceRelay: listener.Addr().String(), TargetRelay: listener.Addr().String()},
+		},
 	}
 	// The target's relay leads to the target itself. The source's is wrong only if the target has been replaced.
 	for instance, expectedCount := range map[replication.InstanceID]int{5: 1, 6: 2} {
-		observation := core.Observation{core.RoleTarget: {{Status: &replication.Status{IsLeader: true, Instance: instance}}}}
+		observation := core.Observation{
+			core.RoleTarget: {{Status: &replication.Status{IsLeader: true, Instance: instance}}},
+		}
 		// A relay that answers late counts as unreachable.
 		testsupport.WaitUntil(t, takeoverTimeout, "each wrong relay fails its check", func() bool {
 			return len(checkRelayDestinations(t.Context(), site, observation)) == expectedCount

@@ -22,7 +22,8 @@ import (
 
 const (
 	takeoverTimeout = 15 * time.Second
-	// witnessRecheckDelay outlasts the contact that a node reports after its own start, or after the other cluster's stop.
+	// witnessRecheckDelay outlasts the contact that a node reports after its own start, or after the other cluster's
+	// stop.
 	witnessRecheckDelay = time.Second
 )
 
@@ -43,16 +44,21 @@ holder in the lost history has given up.
 only it holds.
 
 --without-orchestrator sends --primary to the cluster itself, which then leaves the
-migration. With TLS it needs the orchestrator's certificate.`,
+migration. With TLS it needs the orchestrator's certificate. It is refused while a
+replica knows a leader, or the other cluster runs as the primary.`,
 		Example: "  cutover recover --primary old --destroyed new\n  cutover recover --discard 1201-1530",
 		Args:    cobra.NoArgs,
 	}
 	options := addStepFlags(command)
 	primary := command.Flags().String("primary", "", "make the cluster with this `name` the sole primary")
-	discard := command.Flags().String("discard", "", "erase the quarantined standby, which alone holds the revisions `FIRST-LAST`")
-	destroyed := command.Flags().String("destroyed", "", "state that no node of the cluster with this `name` will run again")
-	longestTTL := command.Flags().Duration("longest-ttl", replication.DefaultLongestTTL, "state that no lease had a longer TTL than this `duration`")
-	isDirect := command.Flags().Bool("without-orchestrator", false, "make --primary a standalone primary while no orchestrator runs")
+	discard := command.Flags().String("discard", "",
+		"erase the quarantined standby, which alone holds the revisions `FIRST-LAST`")
+	destroyed := command.Flags().String("destroyed", "",
+		"state that no node of the cluster with this `name` will run again")
+	longestTTL := command.Flags().Duration("longest-ttl", replication.DefaultLongestTTL,
+		"state that no lease had a longer TTL than this `duration`")
+	isDirect := command.Flags().Bool("without-orchestrator", false,
+		"make --primary a standalone primary while no orchestrator runs")
 	command.MarkFlagsMutuallyExclusive("without-orchestrator", "discard")
 	command.MarkFlagsMutuallyExclusive("without-orchestrator", "dry-run")
 	command.MarkFlagsMutuallyExclusive("destroyed", "discard")
@@ -60,7 +66,9 @@ migration. With TLS it needs the orchestrator's certificate.`,
 	command.MarkFlagsOneRequired("primary", "discard")
 	command.MarkFlagsMutuallyExclusive("primary", "discard")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		step := core.Step{Action: core.ActionRecover, Primary: kv.ClusterName(*primary), Destroyed: kv.ClusterName(*destroyed)}
+		step := core.Step{
+			Action: core.ActionRecover, Primary: kv.ClusterName(*primary), Destroyed: kv.ClusterName(*destroyed),
+		}
 		if *longestTTL < time.Second {
 			return withExitCode(exitCodeMisuse, fmt.Errorf("--longest-ttl is %s, expected at least 1s", *longestTTL))
 		}
@@ -80,7 +88,8 @@ migration. With TLS it needs the orchestrator's certificate.`,
 		}
 		if *isDirect {
 			message, err := takeOverStandalone(command, migration, sites[0], step)
-			return options.printDirectResult(command, core.Progress{Site: sites[0].Name, Step: step, Outcome: core.OutcomeDone, Message: message}, err)
+			return options.printDirectResult(command,
+				core.Progress{Site: sites[0].Name, Step: step, Outcome: core.OutcomeDone, Message: message}, err)
 		}
 		return options.submitStep(command, migration, sites, step)
 	}
@@ -89,7 +98,8 @@ migration. With TLS it needs the orchestrator's certificate.`,
 
 var errRecoverRefused = errors.New("recover refused")
 
-// printDirectResult prints the result of a step that ran without the orchestrator as submitStep would. err is the step's failure.
+// printDirectResult prints the result of a step that ran without the orchestrator as submitStep would. err is the
+// step's failure.
 func (o *planOptions) printDirectResult(command *cobra.Command, result core.Progress, err error) error {
 	switch {
 	case errors.Is(err, errRecoverRefused):
@@ -106,7 +116,9 @@ func (o *planOptions) printDirectResult(command *cobra.Command, result core.Prog
 	return err
 }
 
-func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.Site, step core.Step) (message string, err error) {
+func takeOverStandalone(
+	command *cobra.Command, migration *plan.Plan, site plan.Site, step core.Step,
+) (message string, err error) {
 	const resultFormat = "cluster %s is the standalone primary at epoch %d"
 	policy, err := loadPolicy(command, migration.Certs, certs.Orchestrator)
 	if err != nil {
@@ -114,7 +126,8 @@ func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.
 	}
 	ctx, cancel := context.WithTimeout(command.Context(), takeoverTimeout)
 	defer cancel()
-	observers, stop := startObservers(ctx, []plan.Site{site}, certs.NewSiteDialer(policy.Credentials, network.DialTCP, site))
+	observers, stop := startObservers(ctx, []plan.Site{site},
+		certs.NewSiteDialer(policy.Credentials, network.DialTCP, site))
 	defer stop()
 	client := orchestrator.NewClient(migration, certs.NewDialer(policy.Credentials, network.DialTCP, migration))
 	defer client.Close()
@@ -127,10 +140,13 @@ func takeOverStandalone(command *cobra.Command, migration *plan.Plan, site plan.
 		override, err = core.NewStandaloneTakeover(time.Now(), site, observation, step)
 	}
 	if err == nil && override == nil {
-		return fmt.Sprintf("already done: "+resultFormat, step.Primary, core.DescribeSite(site, migration.Settings, observation, core.OrchestratorView{}).Epoch), nil
+		return fmt.Sprintf("already done: "+resultFormat, step.Primary,
+			core.DescribeSite(site, migration.Settings, observation, core.OrchestratorView{}).Epoch), nil
 	}
 	if leaderErr == nil && (err == nil || errors.Is(err, core.ErrOtherClusterMayRun)) {
-		err = fmt.Errorf("the replica at %s reports that %s leads the orchestrator, which may have made the other cluster the primary, so omit --without-orchestrator",
+		err = fmt.Errorf(
+			"the replica at %s reports that %s leads the orchestrator, which may have made the other cluster the "+
+				"primary, so omit --without-orchestrator",
 			migration.Orchestrators[index], replica.Leader)
 	}
 	if err != nil {
@@ -157,7 +173,8 @@ func parseRevisionRange(text string) (core.RevisionRange, error) {
 	first, firstErr := strconv.ParseInt(firstText, 10, 64)
 	last, lastErr := strconv.ParseInt(lastText, 10, 64)
 	if errors.Join(firstErr, lastErr) != nil || first < 1 || last < first {
-		return core.RevisionRange{}, fmt.Errorf("--discard is %q; expected FIRST-LAST, as cutover status prints them", text)
+		return core.RevisionRange{},
+			fmt.Errorf("--discard is %q; expected FIRST-LAST, as cutover status prints them", text)
 	}
 	return core.RevisionRange{First: kv.Revision(first), Last: kv.Revision(last)}, nil
 }

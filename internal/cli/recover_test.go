@@ -31,7 +31,8 @@ func TestRecoverPrimaryEndsTheWaitForALostCluster(t *testing.T) {
 	startSource := f.restartTargetAlone(f.source)
 	f.waitForOutput(true, `ALERT +unproven: .*cutover recover --primary target,`, "status", f.planFlag)
 
-	f.requireOutput(false, "leads the orchestrator", "recover", "--primary=target", "--destroyed=source", "--without-orchestrator", f.planFlag)
+	f.requireOutput(false, "leads the orchestrator", "recover", "--primary=target", "--destroyed=source",
+		"--without-orchestrator", f.planFlag)
 	f.requireOutput(false, `clusters are source and target, not "other"`, "recover", "--primary=other", f.planFlag)
 	f.requireOutput(false, "cluster source has 0 of 5", "recover", "--primary=source", f.planFlag)
 	f.waitForOutput(true, "cluster target is the primary", "recover", "--primary=target", f.planFlag)
@@ -48,13 +49,18 @@ func TestRecoverPrimaryEndsTheWaitForALostCluster(t *testing.T) {
 func TestRecoverWithoutOrchestratorLeavesTheMigration(t *testing.T) {
 	f := startInitFixture(t)
 	override := []string{"recover", "--primary=target", "--destroyed=source", "--without-orchestrator", f.planFlag}
-	f.waitForOutput(false, "cluster source is ready, expected unproven or fenced; nothing changed", "recover", "--primary=source", "--without-orchestrator", f.planFlag)
+	f.waitForOutput(false, "cluster source is ready, expected unproven or fenced; nothing changed", "recover",
+		"--primary=source", "--without-orchestrator", f.planFlag)
 	startOthers := f.restartTargetAlone(append(f.source, f.orchestrators...))
-	f.waitForOutput(true, `ALERT +unproven: .*cutover recover --primary target --destroyed source --without-orchestrator,`, "status", f.planFlag)
+	f.waitForOutput(true,
+		`ALERT +unproven: .*cutover recover --primary target --destroyed source --without-orchestrator,`, "status",
+		f.planFlag)
 
-	f.requireOutput(false, "the certificate is for operator/default", append(override, "--identity="+certs.GetDirectory(f.bed.Plan.Certs, certs.DefaultOperator))...)
+	f.requireOutput(false, "the certificate is for operator/default",
+		append(override, "--identity="+certs.GetDirectory(f.bed.Plan.Certs, certs.DefaultOperator))...)
 	f.waitForOutput(true, "cluster target is the standalone primary", override...)
-	f.waitForOutput(true, `(?s)^\[.*"outcome": "done".*already done: cluster target is the standalone primary`, append(override, "--json")...)
+	f.waitForOutput(true, `(?s)^\[.*"outcome": "done".*already done: cluster target is the standalone primary`,
+		append(override, "--json")...)
 	f.requireOutput(true, "^acknowledged", "kv", "get", "key", f.planFlag)
 	f.requireOutput(true, "", "kv", "put", "key", "later", f.planFlag)
 
@@ -81,7 +87,8 @@ func TestRecoverWithoutOrchestratorAcceptsAClusterThatHasJustStarted(t *testing.
 	f.source.Kill()
 	f.target.Kill()()
 	testsupport.WaitUntil(t, time.Minute, "the override succeeds", func() bool {
-		err := f.checkOutput(true, "", "recover", "--primary=target", "--destroyed=source", "--without-orchestrator", f.planFlag)
+		err := f.checkOutput(true, "", "recover", "--primary=target", "--destroyed=source", "--without-orchestrator",
+			f.planFlag)
 		if err != nil && strings.Contains(err.Error(), "is not destroyed") {
 			t.Fatalf("the source is stopped, but %v", err)
 		}

@@ -40,7 +40,8 @@ func addRestoreFlags(command *cobra.Command) *restoreOptions {
 	options := &restoreOptions{clusterOptions: addClusterFlags(command)}
 	flags := command.Flags()
 	flags.StringVar(&options.cluster, "cluster", "", "`name` of the plan's empty cluster to load")
-	flags.StringVar(&options.destroyed, "destroyed", "", "state that the site's other cluster, with this `name`, will never run with its data again")
+	flags.StringVar(&options.destroyed, "destroyed", "",
+		"state that the site's other cluster, with this `name`, will never run with its data again")
 	flags.TimeVar(&options.BackupTime, "backup-time", time.Time{}, []string{time.RFC3339},
 		"the `time` when the backup was taken, in RFC 3339, if it records none or a wrong one")
 	flags.DurationVar(&options.timeout, "timeout", 10*time.Second, "timeout for the clusters' first answers")
@@ -62,16 +63,31 @@ Every write since the backup is lost. Revisions continue above all that were ass
 history is compacted. Every lease is revoked, and locks wait for twice --longest-ttl.
 
 It is refused unless the site's other cluster answers, is not the primary and holds nothing that
-the backup lacks, or is named in --destroyed. An interrupted restore can be repeated.`,
+the backup lacks, or is named in --destroyed. An interrupted restore can be repeated.
+It is also refused if:
+  - FILE is corrupt, or is an etcd member's db file: start that member and save a snapshot;
+  - etcd's authentication is enabled in it: disable that on a copy, and save the copy;
+  - a key and its value exceed 1.5 MiB, or the data exceeds a node's database limit or free disk;
+  - the cluster holds a keyspace, or one of its nodes is down or not listed;
+  - the other cluster holds a copy and has a node of v0.2.0, which cannot be fenced;
+  - the clocks of the nodes and of this command differ by over 5 s, or precede the backup;
+  - a lease in the backup has a TTL above --longest-ttl.
+
+--from-data-dir needs a directory of v0.2.0 or later, which it does not modify, and twice its
+size in $TMPDIR. A file-by-file copy of a running node is often incomplete, and is then refused.
+The log's last entries take effect even if they were not committed, with new revisions.`,
 		Example: "  cutover restore site-1.db --plan plan.yaml --cluster old\n" +
 			"  cutover restore --from-data-dir copy/n1 --endpoints 127.0.0.1:2379 --protocol v1 --sole-cluster",
 		Args: cobra.MaximumNArgs(1),
 	}
 	options := addRestoreFlags(command)
 	flags := command.Flags()
-	flags.StringVar(&options.directory, "from-data-dir", "", "load this data `directory` of a stopped node, instead of FILE")
-	flags.DurationVar(&options.LongestTTL, "longest-ttl", replication.DefaultLongestTTL, "the longest TTL of any lease, in the backup or since")
-	flags.BoolVar(&options.isSoleCluster, "sole-cluster", false, "with --endpoints or a plan without a source, state that no other cluster of this keyspace runs or will return")
+	flags.StringVar(&options.directory, "from-data-dir", "",
+		"load this data `directory` of a stopped node, instead of FILE")
+	flags.DurationVar(&options.LongestTTL, "longest-ttl", replication.DefaultLongestTTL,
+		"the longest TTL of any lease, in the backup or since")
+	flags.BoolVar(&options.isSoleCluster, "sole-cluster", false,
+		"with --endpoints or a plan without a source, state that no other cluster of this keyspace runs or will return")
 	return command
 }
 
@@ -84,7 +100,10 @@ version. Revisions, history and leases are kept, and each lease has its full TTL
 
 The command is your statement that nothing was written after the snapshot, and that its cluster
 will not serve again. Otherwise revisions would be reused, and a lock could have two holders:
-use "cutover restore" then.`,
+use "cutover restore" then. The refusals are those of that command.
+
+A watch from exactly the compaction revision gets the events that etcd had kept of it, which
+before 3.4.34 and 3.5.16 omit its deletes.`,
 		Example: "  cutover import etcd.db --endpoints 127.0.0.1:2379 --protocol v1",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -126,14 +145,16 @@ func (o *restoreOptions) runRestore(command *cobra.Command, arguments []string) 
 	}
 	clients, stop := startClients(ctx, dial, own, other)
 	defer stop()
-	status, err := backup.Restore(ctx, archive, o.Options, backup.Site{Own: clients[0], Other: clients[1], AnswerTimeout: o.timeout})
+	status, err := backup.Restore(ctx, archive, o.Options,
+		backup.Site{Own: clients[0], Other: clients[1], AnswerTimeout: o.timeout})
 	if errors.Is(err, backup.ErrRefused) {
 		return fmt.Errorf("%s refused: %w", command.Name(), err)
 	} else if err != nil {
 		return fmt.Errorf("%s was interrupted, and can be repeated: %w", command.Name(), err)
 	}
 	return o.printResult(command, restoreResult{
-		status.Cluster, status.Control.Link.Keyspace, status.Control.Configuration.Epoch, status.Position.Revision, archive.Summary,
+		status.Cluster, status.Control.Link.Keyspace, status.Control.Configuration.Epoch, status.Position.Revision,
+		archive.Summary,
 	})
 }
 
@@ -146,14 +167,18 @@ func (o *restoreOptions) chooseClusters(site plan.Site) (own, other plan.Cluster
 	}
 	switch {
 	case site.Name == "" && !o.isSoleCluster:
-		return own, other, withExitCode(exitCodeMisuse, errors.New("--endpoints needs --sole-cluster; with another cluster, use --plan"))
+		return own, other,
+			withExitCode(exitCodeMisuse,
+				errors.New("--endpoints needs --sole-cluster; with another cluster, use --plan"))
 	case site.Name != "" && site.HasSource() && o.isSoleCluster && !o.IsImport:
-		return own, other, withExitCode(exitCodeMisuse, errors.New("--sole-cluster needs --endpoints, or a plan without a source"))
+		return own, other,
+			withExitCode(exitCodeMisuse, errors.New("--sole-cluster needs --endpoints, or a plan without a source"))
 	case !site.HasSource() && (!o.IsTarget || !o.isSoleCluster):
 		return own, other, fmt.Errorf("the plan has no source, so pass --cluster %s --sole-cluster, "+
 			"which states that no other cluster holds the site's data", site.Target.Name)
 	case o.cluster != string(own.Name):
-		return own, other, fmt.Errorf("--cluster is %q, but the site's clusters are %s and %s", o.cluster, own.Name, other.Name)
+		return own, other,
+			fmt.Errorf("--cluster is %q, but the site's clusters are %s and %s", o.cluster, own.Name, other.Name)
 	case o.destroyed != "" && o.destroyed != string(other.Name):
 		return own, other, fmt.Errorf("--destroyed is %q, but the site's other cluster is %s", o.destroyed, other.Name)
 	}
@@ -162,7 +187,9 @@ func (o *restoreOptions) chooseClusters(site plan.Site) (own, other plan.Cluster
 }
 
 // getRecordedEpoch returns the highest epoch that the orchestrator knows for a site, or 0 without an answer.
-func getRecordedEpoch(ctx context.Context, migration *plan.Plan, siteName string, dial network.DialFunc) (epoch replication.Epoch) {
+func getRecordedEpoch(
+	ctx context.Context, migration *plan.Plan, siteName string, dial network.DialFunc,
+) (epoch replication.Epoch) {
 	ctx, cancel := context.WithTimeout(ctx, recordedEpochTimeout)
 	defer cancel()
 	client := orchestrator.NewClient(migration, dial)
@@ -190,7 +217,9 @@ func (o *restoreOptions) printResult(command *cobra.Command, result restoreResul
 		printLine(output, "imported %d keys and %d leases", summary.KeyCount, summary.LeaseCount)
 		return nil
 	}
-	printLine(output, "restored %d keys of revision %d, and revoked %d leases with %d keys; locks are refused for at least %v",
-		summary.KeyCount-summary.LeasedKeyCount, summary.Revision, summary.LeaseCount, summary.LeasedKeyCount, replication.GetLockDelay(o.LongestTTL))
+	printLine(output,
+		"restored %d keys of revision %d, and revoked %d leases with %d keys; locks are refused for at least %v",
+		summary.KeyCount-summary.LeasedKeyCount, summary.Revision, summary.LeaseCount, summary.LeasedKeyCount,
+		replication.GetLockDelay(o.LongestTTL))
 	return nil
 }

@@ -18,7 +18,8 @@ responsive library clients remain on the source, or one of its nodes reaches no 
 	}
 	options := addStepFlags(command)
 	confirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
-	abandonsSource := command.Flags().Bool("abandon-source", false, "retire although the source does not answer or cannot forward; clients of its addresses may fail")
+	abandonsSource := command.Flags().Bool("abandon-source", false,
+		"retire although the source does not answer or cannot forward; clients of its addresses may fail")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		migration, sites, err := options.loadSites(false)
 		if err == nil && !*confirmed && !options.isDryRun {

@@ -14,9 +14,11 @@ import (
 // addRolloutFlags returns a function that gives the parsed rollout, or nil if the command line has none of its flags.
 func addRolloutFlags(flags *pflag.FlagSet) (getRollout func() (*core.Rollout, error)) {
 	var rollout core.Rollout
-	flags.IntSliceVar(&rollout.WaveSizes, "waves", []int{1}, "`sizes` of the leading waves; the first is the canary, and the other sites form the last wave")
+	flags.IntSliceVar(&rollout.WaveSizes, "waves", []int{1},
+		"`sizes` of the leading waves; the first is the canary, and the other sites form the last wave")
 	flags.IntVar(&rollout.Concurrency, "concurrency", 1, "`number` of sites of a wave that run at once")
-	flags.BoolVar(&rollout.SkipsUnreachable, "skip-unreachable", false, "continue past a site of which no node answers, unless it is a canary")
+	flags.BoolVar(&rollout.SkipsUnreachable, "skip-unreachable", false,
+		"continue past a site of which no node answers, unless it is a canary")
 	return func() (*core.Rollout, error) {
 		if !flags.Changed("waves") && !flags.Changed("concurrency") && !flags.Changed("skip-unreachable") {
 			return nil, nil
@@ -25,7 +27,8 @@ func addRolloutFlags(flags *pflag.FlagSet) (getRollout func() (*core.Rollout, er
 	}
 }
 
-// describeRollout returns nil if every site is done. Otherwise the error has the first failure, if any, and names the other sites.
+// describeRollout returns nil if every site is done. Otherwise the error has the first failure, if any, and names the
+// other sites.
 func describeRollout(results []core.Progress) error {
 	var failures []error
 	var skipped, halted []string

@@ -23,8 +23,10 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newKVCommand(), newCertsCommand(), newAuditCommand())
 	root.AddCommand(newDevCommand(), newBenchCommand(), newDemoCommand(), newGeneratorCommand())
 	root.AddCommand(newMatrixCommand(), newCheckCommand())
-	root.AddCommand(newInitCommand(), newRunCommand(), newPreflightCommand(), newStatusCommand(), newSeedCommand(), newVerifyCommand(), newMoveCommand(), newPromoteCommand())
-	root.AddCommand(newRollbackCommand(), newRetireCommand(), newRecoverCommand(), newCancelCommand(), newPauseCommand(), newResumeCommand())
+	root.AddCommand(newInitCommand(), newRunCommand(), newPreflightCommand(), newStatusCommand(), newSeedCommand(),
+		newVerifyCommand(), newMoveCommand(), newPromoteCommand())
+	root.AddCommand(newRollbackCommand(), newRetireCommand(), newRecoverCommand(), newCancelCommand(),
+		newPauseCommand(), newResumeCommand())
 	root.AddCommand(newBackupCommand(), newRestoreCommand(), newImportCommand(), newSnapshotCommand())
 	root.AddCommand(newMemberCommand(), newClientsCommand(), newVersionCommand())
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
@@ -76,7 +78,8 @@ func Main(arguments []string) int {
 		printError(os.Stderr, err)
 	}
 	if isJSON && !output.hasOutput {
-		_ = printIndentedJSON(output, failureReport{err.Error(), classifyFailure(err)}) // The exit code reports the failure anyway.
+		// The exit code reports the failure anyway.
+		_ = printIndentedJSON(output, failureReport{err.Error(), classifyFailure(err)})
 	}
 	return classifyFailure(err)
 }

@@ -9,7 +9,8 @@ import (
 
 func TestMistypedCommandLinesFail(t *testing.T) {
 	directory := t.TempDir()
-	if err := os.WriteFile(filepath.Join(directory, "plan.yaml"), []byte("# the operator's own plan"), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(directory, "plan.yaml"), []byte("# the operator's own plan"),
+		0o600); err != nil {
 		t.Fatal(err)
 	}
 	for expected, arguments := range map[string][]string{

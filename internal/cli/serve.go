@@ -44,10 +44,12 @@ func newServeCommand() *cobra.Command {
 	var supervised bool
 	var debugAddress string
 	flags := command.PersistentFlags()
-	flags.StringVar(&debugAddress, "debug-listen", "", "serve /metrics, /livez, /readyz and /debug/pprof at this host:port")
+	flags.StringVar(&debugAddress, "debug-listen", "",
+		"serve /metrics, /livez, /readyz and /debug/pprof at this host:port")
 	addIdentityFlag(flags)
 	addInsecureFlag(flags)
-	flags.String(bindHostFlag, "", "listen on this `host`, such as 0.0.0.0, and only advertise the hosts of the other addresses")
+	flags.String(bindHostFlag, "",
+		"listen on this `host`, such as 0.0.0.0, and only advertise the hosts of the other addresses")
 	flags.BoolVar(&supervised, "supervised", false, "read fault commands from standard input, and exit when it closes")
 	cobra.CheckErr(flags.MarkHidden("supervised"))
 
@@ -68,10 +70,14 @@ func newServeCommand() *cobra.Command {
 				return serve(subcommand, arguments)
 			}}
 			if supervised {
-				tasks = append(tasks, func(ctx context.Context) error { return fault.Supervise(ctx, os.Stdin, os.Stdout) })
+				tasks = append(tasks, func(ctx context.Context) error {
+					return fault.Supervise(ctx, os.Stdin, os.Stdout)
+				})
 			}
 			if debugAddress != "" {
-				tasks = append(tasks, func(ctx context.Context) error { return serveDebug(ctx, subcommand, debugAddress) })
+				tasks = append(tasks, func(ctx context.Context) error {
+					return serveDebug(ctx, subcommand, debugAddress)
+				})
 			}
 			return runTogether(subcommand.Context(), tasks...)
 		}

@@ -25,8 +25,9 @@ func newServeBridgeCommand() *cobra.Command {
 	var planPath, siteName, name string
 	var progressInterval time.Duration
 	command := &cobra.Command{
-		Use:     "bridge",
-		Short:   "Run one bridge, which seeds, mirrors and relays between a site's clusters, and serves its etcd gateway",
+		Use: "bridge",
+		Short: "Run one bridge, which seeds, mirrors and relays between a site's clusters, " +
+			"and serves its etcd gateway",
 		Example: "  cutover serve bridge --plan plan.yaml --site site-1 --name bridge-1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -65,17 +66,21 @@ func newServeBridgeCommand() *cobra.Command {
 	return command
 }
 
-func serveBridge(ctx context.Context, site plan.Site, name string, policy security.Policy, progressInterval time.Duration) error {
+func serveBridge(
+	ctx context.Context, site plan.Site, name string, policy security.Policy, progressInterval time.Duration,
+) error {
 	addresses, err := site.GetBridge(name)
 	if err != nil {
 		return err
 	}
-	sourceListener, err := policy.Listen(network.ClassLink, addresses.SourceRelay, security.ProtocolGRPC, certs.GetNode(site.Name, site.Source))
+	sourceListener, err := policy.Listen(network.ClassLink, addresses.SourceRelay, security.ProtocolGRPC,
+		certs.GetNode(site.Name, site.Source))
 	if err != nil {
 		return err
 	}
 	defer sourceListener.Close()
-	targetListener, err := policy.Listen(network.ClassLink, addresses.TargetRelay, security.ProtocolGRPC, certs.GetNode(site.Name, site.Target))
+	targetListener, err := policy.Listen(network.ClassLink, addresses.TargetRelay, security.ProtocolGRPC,
+		certs.GetNode(site.Name, site.Target))
 	if err != nil {
 		return err
 	}
@@ -96,13 +101,18 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 	}
 	lag, gatewayQueue := metrics.NewMirrorLag(site.Name), admission.NewQueue()
 	exporter.SetSource(func() metrics.Snapshot {
-		return metrics.Bridge{Site: site, Source: source.GetView(), Target: target.GetView(), Lag: lag, Gateway: gatewayQueue.GetLoad(kv.GatewayGroup)}
+		return metrics.Bridge{
+			Site: site, Source: source.GetView(), Target: target.GetView(), Lag: lag,
+			Gateway: gatewayQueue.GetLoad(kv.GatewayGroup),
+		}
 	})
 	return runTogether(ctx,
 		func(ctx context.Context) error {
 			bridge.Run(ctx, bridge.Config{
-				Name: name, PlannedNames: plannedNames, Source: source, Target: target, Logger: newServerLogger().With("site", site.Name, "bridge", name),
-				ObserveForwardLag: lag.NewObserver(metrics.DirectionForward), ObserveReverseLag: lag.NewObserver(metrics.DirectionReverse),
+				Name: name, PlannedNames: plannedNames, Source: source, Target: target,
+				Logger:            newServerLogger().With("site", site.Name, "bridge", name),
+				ObserveForwardLag: lag.NewObserver(metrics.DirectionForward),
+				ObserveReverseLag: lag.NewObserver(metrics.DirectionReverse),
 			})
 			return nil
 		},
@@ -114,14 +124,15 @@ func serveBridge(ctx context.Context, site plan.Site, name string, policy securi
 			return wireserver.Serve(ctx, site.Target.Version, targetListener, wireserver.Backend{Relay: source})
 		},
 		func(ctx context.Context) error {
-			return serveGateway(ctx, site, addresses, policy, source, target, gatewayQueue, etcdClients, progressInterval)
+			return serveGateway(ctx, site, addresses, policy, source, target, gatewayQueue, etcdClients,
+				progressInterval)
 		},
 	)
 }
 
 // serveGateway only waits for ctx if the bridge has no gateway.
-func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, policy security.Policy, source, target *cluster.Client,
-	queue *admission.Queue, etcdClients *etcdconn.Table, progressInterval time.Duration,
+func serveGateway(ctx context.Context, site plan.Site, addresses plan.Bridge, policy security.Policy, source,
+	target *cluster.Client, queue *admission.Queue, etcdClients *etcdconn.Table, progressInterval time.Duration,
 ) error {
 	if addresses.Gateway == "" {
 		<-ctx.Done()

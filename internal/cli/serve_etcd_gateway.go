@@ -31,8 +31,10 @@ func serveEtcdGateway(command *cobra.Command, options gatewayOptions, site plan.
 	isInsecure, _ := command.Flags().GetBool(insecureFlag)
 	// The gateway's own certificate gives every client without limits full access to the members.
 	if site.GatewayTLS.CA == "" && !isInsecure && !security.IsLoopback(address) {
-		return fmt.Errorf("refusing to listen on %s without client certificates, because it is not a loopback address; "+
-			"set ca, cert and key in the plan's gateway_tls, or pass --insecure to accept anyone who can reach it", address)
+		return fmt.Errorf(
+			"refusing to listen on %s without client certificates, because it is not a loopback address; "+
+				"set ca, cert and key in the plan's gateway_tls, or pass --insecure to accept anyone who can reach it",
+			address)
 	}
 	connections, err := etcd.OpenSite(site, network.NewDialer(network.ClassLink))
 	if err != nil {

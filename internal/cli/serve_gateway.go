@@ -51,7 +51,8 @@ stores nothing, so any machine can run one. Give it a plan, or the one cluster t
 	flags.StringVar(&options.planPath, "plan", "", "plan file")
 	flags.StringVar(&options.siteName, "site", "", "site in the plan (default: the only one)")
 	flags.StringVar(&options.name, "name", "", "name of this gateway")
-	flags.StringVar(&options.listen, "listen", "", "host:port to listen on (default: the address of the plan's gateway called --name)")
+	flags.StringVar(&options.listen, "listen", "",
+		"host:port to listen on (default: the address of the plan's gateway called --name)")
 	flags.StringVar((*string)(&options.cluster.Name), "cluster", "", "without a plan, the name of the cluster")
 	flags.Var(&options.cluster.Version, "version", "without a plan, the cluster's store version: v1 or v2")
 	flags.StringSliceVar(&options.cluster.Endpoints, "endpoints", nil, "without a plan, host:port of every node")
@@ -115,7 +116,8 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 	if site.IsEtcd() {
 		return serveEtcdGateway(command, options, site, own)
 	}
-	policy, err := loadServerPolicy(command, certsRoot, append([]security.Identity{identity}, certs.ListGatewayPatterns(site.Name)...)...)
+	policy, err := loadServerPolicy(command, certsRoot,
+		append([]security.Identity{identity}, certs.ListGatewayPatterns(site.Name)...)...)
 	if err != nil {
 		return err
 	}
@@ -128,14 +130,16 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 		if policy.Credentials == nil {
 			return errors.New("--inherited-identity needs --identity, or a plan with certs")
 		}
-		listenPolicy.Credentials, err = security.Load(options.inheritedIdentity, security.Identity{Role: security.RoleNode, Site: site.Name})
+		listenPolicy.Credentials, err = security.Load(options.inheritedIdentity,
+			security.Identity{Role: security.RoleNode, Site: site.Name})
 		if err != nil {
 			return fmt.Errorf("--inherited-identity: %w", err)
 		}
 		go listenPolicy.Credentials.FollowFiles(command.Context(), policy.Logger)
 	}
 	// The site's bridges and gateways poll the address of a retired node.
-	listener, err := listenForGateway(listenPolicy, site.Name, cmp.Or(options.listen, own.Address), certs.ListGatewayPatterns(site.Name)...)
+	listener, err := listenForGateway(listenPolicy, site.Name, cmp.Or(options.listen, own.Address),
+		certs.ListGatewayPatterns(site.Name)...)
 	if err != nil {
 		return err
 	}
@@ -159,8 +163,10 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 		func(ctx context.Context) error { return bridge.WatchFeatureVersion(ctx, source, target) },
 		func(ctx context.Context) error {
 			return gateway.Serve(ctx, listener, gateway.Config{
-				Site: site, Own: own, IsDedicated: true, Dial: dial, Source: source, Target: target, Queue: admission.NewQueue(),
-				EtcdClients: &etcdconn.Table{IsGateway: true}, ProgressInterval: options.progressInterval, Logger: logger,
+				Site: site, Own: own, IsDedicated: true, Dial: dial, Source: source, Target: target,
+				Queue:       admission.NewQueue(),
+				EtcdClients: &etcdconn.Table{IsGateway: true}, ProgressInterval: options.progressInterval,
+				Logger:    logger,
 				OnServing: exportMetrics,
 			})
 		},

@@ -30,7 +30,9 @@ import (
 // nodeHeapBytes is above the heap of a node at the planned load.
 const nodeHeapBytes = 8 << 30
 
-var errRoleFlagRemoved = errors.New("the flag no longer exists; remove it. An existing data directory keeps its data, and a new source needs `cutover init` once")
+var errRoleFlagRemoved = errors.New(
+	"the flag no longer exists; remove it. An existing data directory keeps its data, and a new source needs " +
+		"`cutover init` once")
 
 type nodeOptions struct {
 	progressInterval                     time.Duration
@@ -51,7 +53,8 @@ func newServeNodeCommand() *cobra.Command {
 			"    --listen 127.0.0.1:2379 --peers n1=127.0.0.1:2380,n2=127.0.0.1:2381,n3=127.0.0.1:2382",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if options.policy, err = loadServerPolicy(command, "", security.Identity{Role: security.RoleNode, Name: options.cluster}); err != nil {
+			if options.policy, err = loadServerPolicy(command, "",
+				security.Identity{Role: security.RoleNode, Name: options.cluster}); err != nil {
 				return err
 			}
 			return serveNode(command.Context(), options)
@@ -64,8 +67,10 @@ func newServeNodeCommand() *cobra.Command {
 	flags.Func("role", "", func(string) error { return errRoleFlagRemoved })
 	cobra.CheckErr(flags.MarkHidden("role"))
 	flags.StringVar(&options.listen, "listen", "127.0.0.1:2379", "host:port for clients, bridges and the orchestrator")
-	flags.StringToStringVar(&options.peers, "peers", nil, "name=host:port of every node's Raft listener, this one included")
-	flags.StringSliceVar(&options.etcdEndpoints, "etcd-endpoints", nil, "host:port of every v1 node and every gateway of the site; etcd's MemberList fails without it")
+	flags.StringToStringVar(&options.peers, "peers", nil,
+		"name=host:port of every node's Raft listener, this one included")
+	flags.StringSliceVar(&options.etcdEndpoints, "etcd-endpoints", nil,
+		"host:port of every v1 node and every gateway of the site; etcd's MemberList fails without it")
 	flags.StringVar(&options.dataDirectory, "data-dir", "", "directory for the log and checkpoints")
 	addProgressIntervalFlag(command, &options.progressInterval)
 	addSpaceFlags(flags, &options.space)
@@ -103,11 +108,13 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	gcpace.UseHugePages(nodeHeapBytes)
 	logger := newServerLogger().With("cluster", options.cluster, "node", options.name)
 	policy, credentials := options.policy, options.policy.Credentials
-	if err := cmp.Or(policy.CheckAddress(options.listen), policy.CheckAddress(options.peers[options.name])); err != nil {
+	if err := cmp.Or(policy.CheckAddress(options.listen),
+		policy.CheckAddress(options.peers[options.name])); err != nil {
 		return err
 	}
 	own := credentials.GetIdentity()
-	siteClients, siteBridges := security.Identity{Role: security.RoleClient, Site: own.Site}, security.Identity{Role: security.RoleBridge, Site: own.Site}
+	siteClients, siteBridges := security.Identity{Role: security.RoleClient, Site: own.Site},
+		security.Identity{Role: security.RoleBridge, Site: own.Site}
 	diskStore, err := consensus.OpenDisk(ctx, options.version, options.dataDirectory, logger)
 	if err != nil {
 		return err
@@ -132,9 +139,11 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	defer stop(nil)
 	node, err := store.Open(store.Config{
 		Cluster: kv.ClusterName(options.cluster), Name: options.name,
-		Peers: peers, PeerListener: peerListener, DialPeer: credentials.WrapDialer(network.NewDialer(network.ClassPeer), own),
+		Peers: peers, PeerListener: peerListener,
+		DialPeer: credentials.WrapDialer(network.NewDialer(network.ClassPeer), own),
 		DialRelay: func(address string) store.RelayClient {
-			return wire.NewEndpointClient(options.version, address, credentials.WrapDialer(network.NewDialer(network.ClassLink), siteBridges))
+			return wire.NewEndpointClient(options.version, address,
+				credentials.WrapDialer(network.NewDialer(network.ClassLink), siteBridges))
 		},
 		Disk: diskStore, Logger: logger, Space: options.space, OnLeaving: func() { stop(consensus.ErrRemoved) },
 	})
@@ -146,8 +155,9 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	measured := measuredNode{node, latency}
 	var etcdClients etcdconn.Table
 	backend := wireserver.Backend{
-		Service: measured, Endpoint: node, GetRequiredVersion: diskStore.GetRequiredVersion, OlderGatewayCount: &node.OlderGatewayCount,
-		EtcdClients: &etcdClients, Logger: logger,
+		Service: measured, Endpoint: node, GetRequiredVersion: diskStore.GetRequiredVersion,
+		OlderGatewayCount: &node.OlderGatewayCount,
+		EtcdClients:       &etcdClients, Logger: logger,
 		Status: func(request *replication.StatusRequest) *replication.Status {
 			status, _ := node.GetStatus(ctx, request) // A local call cannot fail.
 			return status
@@ -164,7 +174,9 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	exporter.SetSource(func() metrics.Snapshot {
 		return metrics.Node{Status: backend.Status(&replication.StatusRequest{}), Latency: latency}
 	})
-	tasks = append(tasks, func(ctx context.Context) error { return wireserver.Serve(ctx, options.version, listener, backend) })
+	tasks = append(tasks, func(ctx context.Context) error {
+		return wireserver.Serve(ctx, options.version, listener, backend)
+	})
 	serveContext, stopServing := etcdClients.NewServeContext(ctx)
 	defer stopServing()
 	if err = runTogether(serveContext, tasks...); err == nil && errors.Is(context.Cause(ctx), consensus.ErrRemoved) {

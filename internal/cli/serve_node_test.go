@@ -7,8 +7,8 @@ import (
 
 func TestServeNodeRefusesRoleFlag(t *testing.T) {
 	command := newRootCommand()
-	command.SetArgs([]string{"serve", "node", "--version", "v1", "--cluster", "source", "--role", "primary", "--name", "n1",
-		"--listen", "127.0.0.1:0", "--peers", "n1=127.0.0.1:0", "--data-dir", t.TempDir() + "/n1"})
+	command.SetArgs([]string{"serve", "node", "--version", "v1", "--cluster", "source", "--role", "primary", "--name",
+		"n1", "--listen", "127.0.0.1:0", "--peers", "n1=127.0.0.1:0", "--data-dir", t.TempDir() + "/n1"})
 	if err := command.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), "cutover init") {
 		t.Fatalf("--role returned %v; expected an error that names cutover init", err)
 	}

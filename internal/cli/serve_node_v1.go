@@ -36,7 +36,9 @@ type v1Frontend struct {
 	memberNameByURL sync.Map
 }
 
-func newV1Frontend(options nodeOptions, listener net.Listener, node measuredNode, diskStore *disk.Store, logger *slog.Logger) (*v1Frontend, error) {
+func newV1Frontend(
+	options nodeOptions, listener net.Listener, node measuredNode, diskStore *disk.Store, logger *slog.Logger,
+) (*v1Frontend, error) {
 	stored, err := os.ReadFile(filepath.Join(options.dataDirectory, forwarding.FileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -44,7 +46,8 @@ func newV1Frontend(options nodeOptions, listener net.Listener, node measuredNode
 	credentials := options.policy.Credentials
 	service := forwarding.New(forwarding.Config{
 		Cluster: kv.ClusterName(options.cluster), Node: node, Stored: stored, Logger: logger,
-		Dial: credentials.WrapDialer(network.NewDialer(network.ClassLink), certs.ListGatewayPatterns(credentials.GetIdentity().Site)...),
+		Dial: credentials.WrapDialer(network.NewDialer(network.ClassLink),
+			certs.ListGatewayPatterns(credentials.GetIdentity().Site)...),
 		Save: func(contents []byte) error { return diskStore.SaveFile(forwarding.FileName, contents) },
 	})
 	return &v1Frontend{options: options, listener: listener, node: node, service: service}, nil
@@ -67,7 +70,8 @@ func (f *v1Frontend) extendBackend(backend *wireserver.Backend) []func(context.C
 		return status
 	}
 	health := etcdconn.Health{
-		Service: f.service, IsServing: f.service.IsServing, GetUnusableReason: f.getUnusableReason, GetRules: f.service.GetRules,
+		Service: f.service, IsServing: f.service.IsServing, GetUnusableReason: f.getUnusableReason,
+		GetRules:   f.service.GetRules,
 		IsDegraded: f.node.IsDegraded,
 	}
 	return []func(context.Context) error{f.service.Run, func(ctx context.Context) error {
@@ -126,6 +130,6 @@ func (f *v1Frontend) getMemberStatus() etcdapi.MemberStatus {
 	}
 	return etcdapi.MemberStatus{
 		Leader: raft.Leader, Keyspace: view.Control.Link.Keyspace, Term: raft.Term, AppliedIndex: raft.AppliedIndex,
-		CommitIndex: raft.CommitIndex, Revision: view.GetReleased().Revision, DataBytes: dataBytes,
+		CommitIndex: raft.CommitIndex, Revision: view.GetVisible().Revision, DataBytes: dataBytes,
 	}
 }

@@ -26,9 +26,12 @@ file: each step brings the plan with it.`,
 	config := orchestrator.Config{Exporter: &exporter, ControlDial: network.NewDialer(network.ClassControl)}
 	command.Flags().StringVar(&config.Name, "name", "", "this replica's `name` in --peers")
 	command.Flags().StringVar(&config.DataDirectory, "data-dir", "", "`directory` of the decision log")
-	listen := command.Flags().String("listen", "127.0.0.1:7000", "`address` of the HTTP API and the dashboard, as in the plan's orchestrators")
-	peers := command.Flags().StringToString("peers", nil, "every replica as `name=address,...`; this replica listens on its own address")
-	command.Flags().StringSliceVar(&config.HostNames, "host", nil, "a further DNS `name` under which browsers and HTTP tools reach this replica; may be repeated")
+	listen := command.Flags().String("listen", "127.0.0.1:7000",
+		"`address` of the HTTP API and the dashboard, as in the plan's orchestrators")
+	peers := command.Flags().StringToString("peers", nil,
+		"every replica as `name=address,...`; this replica listens on its own address")
+	command.Flags().StringSliceVar(&config.HostNames, "host", nil,
+		"a further DNS `name` under which browsers and HTTP tools reach this replica; may be repeated")
 	for _, name := range []string{"name", "data-dir", "peers"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
@@ -42,10 +45,12 @@ file: each step brings the plan with it.`,
 		}
 		config.Credentials = policy.Credentials
 		config.PeerDial = policy.Credentials.WrapDialer(network.NewDialer(network.ClassPeer), certs.Orchestrator)
-		if config.Listener, err = policy.Listen(network.ClassClient, *listen, security.ProtocolHTTP, certs.AnyOperator, certs.AnyMonitor, certs.Orchestrator); err != nil {
+		if config.Listener, err = policy.Listen(network.ClassClient, *listen, security.ProtocolHTTP, certs.AnyOperator,
+			certs.AnyMonitor, certs.Orchestrator); err != nil {
 			return err
 		}
-		if config.PeerListener, err = policy.Listen(network.ClassPeer, (*peers)[config.Name], security.ProtocolGRPC, certs.Orchestrator); err != nil {
+		if config.PeerListener, err = policy.Listen(network.ClassPeer, (*peers)[config.Name], security.ProtocolGRPC,
+			certs.Orchestrator); err != nil {
 			config.Listener.Close()
 			return err
 		}

@@ -22,6 +22,8 @@ type snapshotReport struct {
 	File     string             `json:"file"`
 	Seed     replication.SeedID `json:"seed"`
 	Revision kv.Revision        `json:"revision"`
+	// MinEtcdVersion is the earliest on which etcd supports the restore. It is empty for a snapshot of v2.
+	MinEtcdVersion string `json:"min_etcd_version,omitempty"`
 	// Cluster is the one to restore.
 	Cluster kv.ClusterName  `json:"cluster"`
 	Members []restoreMember `json:"members,omitempty"`
@@ -43,13 +45,15 @@ func newSnapshotCommand() *cobra.Command {
 continues, and print how to restore it. Run it when "run", "seed" or "status" asks for it.
 Running it again starts a new seed, and makes the earlier file useless. That is refused
 while the standby follows, or holds writes that a restore would erase. Keep the standby
-running until this command has checked it.`,
+running until this command has checked it. From then on it refuses every write.`,
 		Example: "  cutover snapshot --plan plan.yaml seed.db",
 		Args:    cobra.ExactArgs(1),
 	}
 	options := addPlanFlags(command)
 	destroyed := command.Flags().String("destroyed", "",
 		"state that the data of this `cluster`, the standby, is lost, so it need not answer")
+	acceptsOlder := command.Flags().Bool("accept-older-standby", false,
+		"continue although the standby runs an earlier minor version of etcd than the primary")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		migration, sites, err := options.loadSites(false)
 		if err != nil {
@@ -60,12 +64,18 @@ running until this command has checked it.`,
 			return fmt.Errorf("the bridges seed a cluster of version %s by themselves; for a backup, see cutover "+
 				"backup --help", site.Target.Version)
 		}
+		saving := etcd.SnapshotOptions{Destroyed: kv.ClusterName(*destroyed), AcceptsOlderStandby: *acceptsOlder}
+		if site.Target.Version == codec.V2 {
+			if saving.Credentials, err = loadOperatorCredentials(command, migration); err != nil {
+				return err
+			}
+		}
 		connections, err := etcd.OpenSite(site, network.DialTCP)
 		if err != nil {
 			return err
 		}
 		defer connections.Close()
-		saved, err := connections.SaveSnapshot(command.Context(), arguments[0], kv.ClusterName(*destroyed))
+		saved, err := connections.SaveSnapshot(command.Context(), arguments[0], saving)
 		if err != nil {
 			return err
 		}
@@ -82,7 +92,8 @@ running until this command has checked it.`,
 
 // newSnapshotReport takes the operator's identity directory, or "" for plaintext.
 func newSnapshotReport(path string, saved etcd.SavedSnapshot, standby plan.Cluster, identity string) snapshotReport {
-	report := snapshotReport{File: path, Seed: saved.Seed, Revision: saved.Revision, Cluster: standby.Name}
+	report := snapshotReport{File: path, Seed: saved.Seed, Revision: saved.Revision, Cluster: standby.Name,
+		MinEtcdVersion: saved.EtcdVersion}
 	if standby.Version == codec.V2 {
 		report.ImportCommand = []string{"cutover", "import", path, "--endpoints", strings.Join(standby.Endpoints, ","),
 			"--protocol", standby.Version.String()}
@@ -114,8 +125,8 @@ func newSnapshotReport(path string, saved etcd.SavedSnapshot, standby plan.Clust
 
 func writeSnapshotText(writer io.Writer, report snapshotReport) {
 	printLine(writer, "saved seed %d at revision %d in %s", report.Seed, report.Revision, report.File)
-	printLine(writer, "1. Keep the bridges running, and stop every member of cluster %s that holds data.", report.Cluster)
-	printLine(writer, "   Keep its old data directories: a write that bypasses the gateways from now on is only there.")
+	printLine(writer, "1. Keep the bridges running, and stop every member of cluster %s that holds data.",
+		report.Cluster)
 	if report.ImportCommand != nil {
 		printLine(writer, "2. Run every node with cutover serve node --version v2 --cluster %s and an empty "+
 			"--data-dir. Do not run cutover init.", quote.FormatShellWord(string(report.Cluster)))
@@ -126,6 +137,9 @@ func writeSnapshotText(writer io.Writer, report snapshotReport) {
 	}
 	printLine(writer, "2. Copy the file to each member's machine, and restore it there. Names and data directories "+
 		"are yours to choose.")
+	if report.MinEtcdVersion != "" {
+		printLine(writer, "   Use etcd %s or later.", report.MinEtcdVersion)
+	}
 	for _, member := range report.Members {
 		printLine(writer, "   # for %s", member.Endpoint)
 		printLine(writer, "   %s", formatCommand(member.Command))

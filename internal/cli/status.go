@@ -62,13 +62,21 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show who accepts writes, the mirror's lag and where each group is",
 		Long: `Show who accepts writes, the mirror's lag, where each group is, and what to do next.
-It reads the clusters directly, so it answers while the orchestrator or a cluster is down.`,
+It reads the clusters directly, so it answers while the orchestrator or a cluster is down.
+It waits up to 2.2 s for an unresponsive node, and needs round trips below 500 ms.
+
+In JSON, "writes_blocked" and "rollback_blocked" are absent while all is well, and an unknown
+"lag_ns" or "lag_revisions" is null. A rollback with nothing to undo is "unnecessary".
+"step_warning" describes an undone or stalled step, "restore" the latest restore, and
+"lock_delay_ns" the remaining lock delay. "alerts" lists the ALERT lines. Every field whose
+name ends in _ns is in nanoseconds.`,
 		Example: "  cutover status --plan plan.yaml --watch\n  cutover status --plan plan.yaml --json",
 		Args:    cobra.NoArgs,
 	}
 	options := addPlanFlags(command)
 	watch := command.Flags().Bool("watch", false, "print the status every second; with --json, one object a line")
-	isCheck := command.Flags().Bool("check", false, "exit with 3 if a site's writes are blocked or it migrates without an orchestrator, and with 1 for an alert")
+	isCheck := command.Flags().Bool("check", false,
+		"exit with 3 if a site's writes are blocked or it migrates without an orchestrator, and with 1 for an alert")
 	command.MarkFlagsMutuallyExclusive("watch", "check")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		migration, sites, err := options.loadSites(true)
@@ -92,7 +100,8 @@ It reads the clusters directly, so it answers while the orchestrator or a cluste
 				}
 			}
 			report := collectStatus(ctx, client, migration, sites, observers)
-			report.ExpiringCertificates = listExpiring(credentials.ListValidities(), report.Time, 0)
+			report.ExpiringCertificates = append(listExpiring(credentials.ListValidities(), report.Time, 0),
+				listExpiringOfEtcd(report.Time, 0, observers...)...)
 			switch {
 			case ctx.Err() != nil:
 				return nil
@@ -116,7 +125,9 @@ It reads the clusters directly, so it answers while the orchestrator or a cluste
 }
 
 // startObservers polls the sites until stop is called. It returns after the first answers.
-func startObservers(ctx context.Context, sites []plan.Site, dial network.DialFunc) (observers []*orchestrator.Observer, stop func()) {
+func startObservers(
+	ctx context.Context, sites []plan.Site, dial network.DialFunc,
+) (observers []*orchestrator.Observer, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
 	for _, site := range sites {
@@ -133,7 +144,10 @@ func startObservers(ctx context.Context, sites []plan.Site, dial network.DialFun
 	}
 }
 
-func collectStatus(ctx context.Context, client *orchestrator.Client, migration *plan.Plan, sites []plan.Site, observers []*orchestrator.Observer) statusReport {
+func collectStatus(
+	ctx context.Context, client *orchestrator.Client, migration *plan.Plan, sites []plan.Site,
+	observers []*orchestrator.Observer,
+) statusReport {
 	var report statusReport
 	var logStall *core.LogStall
 	var knownSites []core.SiteStatus
@@ -149,13 +163,32 @@ func collectStatus(ctx context.Context, client *orchestrator.Client, migration *
 	report.Time = time.Now()
 	for index, site := range sites {
 		view.Orchestration = core.FindOrchestration(knownSites, site)
-		status := core.DescribeSite(site, migration.Settings, observers[index].GetObservation(), view)
+		observation := observers[index].GetObservation()
+		if site.IsEtcd() {
+			raiseLag(observation, knownSites, view.Orchestration)
+		}
+		status := core.DescribeSite(site, migration.Settings, observation, view)
 		if len(migration.Sites) > 1 {
 			status.AddSiteFlag()
 		}
 		report.Sites = append(report.Sites, status)
 	}
 	return report
+}
+
+// raiseLag gives observation the lag that the orchestrator has measured. etcd does not record when it wrote a revision,
+// so this command's own measurement is at most as old as the command.
+func raiseLag(observation core.Observation, knownSites []core.SiteStatus, orchestration *core.Orchestration) {
+	for _, known := range knownSites {
+		if orchestration == nil || known.Orchestration != orchestration {
+			continue
+		}
+		for _, node := range slices.Concat(observation[core.RoleSource], observation[core.RoleTarget]) {
+			if node.Status != nil && node.Status.Lag > 0 {
+				node.Status.Lag = max(node.Status.Lag, known.MinLag)
+			}
+		}
+	}
 }
 
 func writeStatusText(writer io.Writer, report statusReport) error {
@@ -199,12 +232,14 @@ func writeSiteSummary(table io.Writer, site core.SiteStatus) {
 		printLine(table, "  restore\tthe keyspace %s", core.DescribeRestore(site.Restore))
 	}
 	if site.LockDelay > 0 {
-		printLine(table, "  locks\tdelayed for another %s, because writes may have been lost", max(time.Second, site.LockDelay.Round(time.Second)))
+		printLine(table, "  locks\tdelayed for another %s, because writes may have been lost",
+			max(time.Second, site.LockDelay.Round(time.Second)))
 	}
 
 	mirror := site.Link
 	if site.IsMirroring {
-		mirror += fmt.Sprintf(", seed %d, lag %d revisions (%s), %s retained", site.Seed, *site.LagRevisions, site.Lag.Round(time.Millisecond), core.FormatBytes(site.RetainedBytes))
+		mirror += fmt.Sprintf(", seed %d, lag %d revisions (%s), %s retained", site.Seed, *site.LagRevisions,
+			site.Lag.Round(time.Millisecond), core.FormatBytes(site.RetainedBytes))
 		if site.Verified {
 			mirror += ", verified"
 		} else if site.Orchestration != nil {
@@ -234,7 +269,8 @@ func writeSiteSummary(table io.Writer, site core.SiteStatus) {
 
 func writeOrchestration(table io.Writer, orchestration *core.Orchestration, stepWarning string) {
 	if decided := orchestration.Transition; !orchestration.Applied && decided.To.Epoch > 0 {
-		printLine(table, "  decided\t%s to epoch %d, not yet applied by %s", decided.Kind, decided.To.Epoch, decided.To.Primary)
+		printLine(table, "  decided\t%s to epoch %d, not yet applied by %s", decided.Kind, decided.To.Epoch,
+			decided.To.Primary)
 	}
 	if orchestration.Paused {
 		fmt.Fprintln(table, "  paused\tuntil cutover resume")
@@ -261,8 +297,8 @@ func writeClusterTable(table io.Writer, site core.SiteStatus) {
 		if cluster.HasAnswered() {
 			revision, keyCount, leaseCount = cluster.Revision, cluster.KeyCount, cluster.LeaseCount
 		}
-		printLine(table, "  %s\t%s\t%s\t%d/%d\t%s\t%v\t%v\t%v", cluster.Name, cluster.Version, cluster.Phase, cluster.ReadyNodeCount, cluster.NodeCount,
-			cmp.Or(cluster.Leader, "none"), revision, keyCount, leaseCount)
+		printLine(table, "  %s\t%s\t%s\t%d/%d\t%s\t%v\t%v\t%v", cluster.Name, cluster.Version, cluster.Phase,
+			cluster.ReadyNodeCount, cluster.NodeCount, cmp.Or(cluster.Leader, "none"), revision, keyCount, leaseCount)
 	}
 	for _, cluster := range clusters {
 		for _, problem := range cluster.Problems {
@@ -298,7 +334,8 @@ func writeGroupTable(table io.Writer, site core.SiteStatus) {
 		if !group.Planned {
 			route += " (not in the plan)"
 		}
-		printLine(table, "  %s\t%d\t%d\t%d\t%d\t%s", quote.FormatShellWord(group.Group), group.SourceClientCount, group.TargetClientCount, group.UnresponsiveCount, group.WatchCount, route)
+		printLine(table, "  %s\t%d\t%d\t%d\t%d\t%s", quote.FormatShellWord(group.Group), group.SourceClientCount,
+			group.TargetClientCount, group.UnresponsiveCount, group.WatchCount, route)
 	}
 }
 
@@ -307,7 +344,9 @@ func writeEtcdHostTable(table io.Writer, hosts []core.EtcdHost, maxRowCount int)
 	if len(hosts) > 0 {
 		fmt.Fprintln(table, "\n  ETCD CLIENTS OF\tLIBRARY\tON SOURCE\tON GATEWAYS\tGROUP")
 	}
-	hosts = slices.SortedStableFunc(slices.Values(hosts), func(a, b core.EtcdHost) int { return cmp.Compare(b.SourceCount, a.SourceCount) })
+	hosts = slices.SortedStableFunc(slices.Values(hosts), func(a, b core.EtcdHost) int {
+		return cmp.Compare(b.SourceCount, a.SourceCount)
+	})
 	if len(hosts) > maxRowCount {
 		others := core.EtcdHost{Host: fmt.Sprintf("%d more hosts", len(hosts)-maxRowCount)}
 		for _, host := range hosts[maxRowCount:] {
@@ -317,6 +356,7 @@ func writeEtcdHostTable(table io.Writer, hosts []core.EtcdHost, maxRowCount int)
 		hosts = append(hosts[:maxRowCount], others)
 	}
 	for _, host := range hosts {
-		printLine(table, "  %s\t%s\t%d\t%d\t%s", host.Host, host.Library, host.SourceCount, host.GatewayCount, host.Group)
+		printLine(table, "  %s\t%s\t%d\t%d\t%s", host.Host, host.Library, host.SourceCount, host.GatewayCount,
+			host.Group)
 	}
 }

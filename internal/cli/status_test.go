@@ -11,12 +11,14 @@ import (
 
 func TestStatusTextFormatsEachState(t *testing.T) {
 	for expected, site := range map[string]core.SiteStatus{
-		"rollback\tnothing to undo\n":             {Rollback: core.RollbackUnnecessary},
-		"rollback\tavailable\n":                   {Rollback: core.RollbackAvailable},
-		"rollback\tunavailable: no quorum\n":      {Rollback: core.RollbackUnavailable, RollbackBlocked: "no quorum"},
-		"writes\tunknown, epoch 3 or later\n":     {Epoch: 3, Mode: core.Unknown},
-		"mirror\tunknown\n":                       {Link: core.Unknown},
-		"ALERT\tmirror_unknown: why; next: how\n": {Alerts: []core.Alert{{Kind: core.AlertMirrorUnknown, Message: "why", Next: "how"}}},
+		"rollback\tnothing to undo\n":         {Rollback: core.RollbackUnnecessary},
+		"rollback\tavailable\n":               {Rollback: core.RollbackAvailable},
+		"rollback\tunavailable: no quorum\n":  {Rollback: core.RollbackUnavailable, RollbackBlocked: "no quorum"},
+		"writes\tunknown, epoch 3 or later\n": {Epoch: 3, Mode: core.Unknown},
+		"mirror\tunknown\n":                   {Link: core.Unknown},
+		"ALERT\tmirror_unknown: why; next: how\n": {
+			Alerts: []core.Alert{{Kind: core.AlertMirrorUnknown, Message: "why", Next: "how"}},
+		},
 	} {
 		var text strings.Builder
 		writeSiteSummary(&text, site)
@@ -30,8 +32,9 @@ func TestTerminalOutputEscapesNames(t *testing.T) {
 	const name = "a\x1b[2J\nnext: forged"
 	progress := &core.Progress{Step: core.Step{Action: core.ActionMove, Group: name}, Message: name}
 	site := core.SiteStatus{
-		Name: name, Source: core.ClusterStatus{Leader: name, Problems: []string{name}}, Orchestration: &core.Orchestration{Finished: progress},
-		Groups: []core.GroupStatus{{Route: replication.Route{Group: name}, Planned: true}},
+		Name: name, Source: core.ClusterStatus{Leader: name, Problems: []string{name}},
+		Orchestration: &core.Orchestration{Finished: progress},
+		Groups:        []core.GroupStatus{{Route: replication.Route{Group: name}, Planned: true}},
 	}
 	var text strings.Builder
 	printError(&text, errors.New("a\x1b[2J"))
@@ -39,7 +42,8 @@ func TestTerminalOutputEscapesNames(t *testing.T) {
 		writeStatusText(&text, statusReport{Sites: []core.SiteStatus{site}}),
 		writePreflightText(&text, []core.PreflightReport{{Site: name, Checks: []core.Check{{Message: name}}}}),
 		writeAuditText(&text, []core.AuditRecord{{Step: name}}))
-	if output := text.String(); err != nil || strings.Contains(output, "\x1b") || strings.Contains(output, "\nnext") || !strings.Contains(output, `a\x1b[2J\nnext`) {
+	if output := text.String(); err != nil || strings.Contains(output, "\x1b") || strings.Contains(output, "\nnext") ||
+		!strings.Contains(output, `a\x1b[2J\nnext`) {
 		t.Errorf("the output is %q, expected escaped names; error: %v", output, err)
 	}
 }

@@ -47,8 +47,10 @@ func addPlanFlags(command *cobra.Command) *planOptions {
 // addStepFlags adds the flags of a command that calls submitStep.
 func addStepFlags(command *cobra.Command) *planOptions {
 	options := addPlanFlags(command)
-	command.Flags().BoolVar(&options.replacePlan, "replace-plan", false, "replace the site's running plan if this one differs from it")
-	command.Flags().BoolVar(&options.isDryRun, "dry-run", false, "run the checks and list the tasks, and change nothing")
+	command.Flags().BoolVar(&options.replacePlan, "replace-plan", false,
+		"replace the site's running plan if this one differs from it")
+	command.Flags().BoolVar(&options.isDryRun, "dry-run", false,
+		"run the checks and list the tasks, and change nothing")
 	return options
 }
 
@@ -99,7 +101,9 @@ func newStepCommand(action core.Action, command *cobra.Command) *cobra.Command {
 }
 
 // submitStep runs step on the sites in order. Progress goes to standard error and results to standard output.
-func (o *planOptions) submitStep(command *cobra.Command, migration *plan.Plan, sites []plan.Site, step core.Step) error {
+func (o *planOptions) submitStep(
+	command *cobra.Command, migration *plan.Plan, sites []plan.Site, step core.Step,
+) error {
 	dial, err := newOperatorDialer(command, migration)
 	if err != nil {
 		return err
@@ -123,7 +127,8 @@ func (o *planOptions) submitStep(command *cobra.Command, migration *plan.Plan, s
 			}
 		} else if progress.Message != "" && time.Since(printed) >= progressInterval {
 			printed = time.Now()
-			printLine(command.ErrOrStderr(), "%s: [%s] %s", progress.Site, time.Since(started).Round(time.Second), formatProgress(progress))
+			printLine(command.ErrOrStderr(), "%s: [%s] %s", progress.Site, time.Since(started).Round(time.Second),
+				formatProgress(progress))
 		}
 	})
 	if failure, hasHalted := errors.AsType[*orchestrator.StepError](err); hasHalted && len(results) < len(sites) {
@@ -149,7 +154,8 @@ func printResult(output io.Writer, result core.Progress) {
 	}
 }
 
-// describeLaterSites returns lines on the sites after the one where the operation id has failed. That failure halts no step of another command. status may be nil.
+// describeLaterSites returns lines on the sites after the one where the operation id has failed. That failure halts no
+// step of another command. status may be nil.
 func describeLaterSites(sites []plan.Site, id core.OperationID, status *orchestrator.Status) (lines string) {
 	var halted, others []string
 	for _, site := range sites {
@@ -164,7 +170,8 @@ func describeLaterSites(sites []plan.Site, id core.OperationID, status *orchestr
 		lines += "\nsites not started: " + strings.Join(halted, ", ")
 	}
 	if len(others) > 0 {
-		lines += "\nsites where a step may have run or may continue: " + strings.Join(others, ", ") + "; next: cutover status"
+		lines += "\nsites where a step may have run or may continue: " + strings.Join(others, ", ") +
+			"; next: cutover status"
 	}
 	return lines
 }
@@ -175,7 +182,8 @@ func isSiteHalted(orchestration *core.Orchestration, id core.OperationID) bool {
 		return true
 	}
 	latest := cmp.Or(orchestration.Running, orchestration.Finished)
-	return latest != nil && latest.ID == id && (latest.Outcome == core.OutcomeRunning || latest.Outcome == core.OutcomeRefused)
+	return latest != nil && latest.ID == id &&
+		(latest.Outcome == core.OutcomeRunning || latest.Outcome == core.OutcomeRefused)
 }
 
 func formatProgress(progress core.Progress) string {
@@ -207,9 +215,12 @@ func printIndentedJSON(writer io.Writer, value any) error {
 
 // confirmRetire returns nil if the operator types "yes".
 func confirmRetire(command *cobra.Command, sites []plan.Site) error {
-	fmt.Fprintf(command.ErrOrStderr(), "Retiring the source of %s is irreversible: rollback ends. Type yes to continue: ",
+	fmt.Fprintf(command.ErrOrStderr(),
+		"Retiring the source of %s is irreversible: rollback ends. Type yes to continue: ",
 		quote.EscapeUnprintable(strings.Join(listSiteNames(sites), ", ")))
-	answer, _ := readInput(command.Context(), func() ([]byte, error) { return bufio.NewReader(command.InOrStdin()).ReadBytes('\n') })
+	answer, _ := readInput(command.Context(), func() ([]byte, error) {
+		return bufio.NewReader(command.InOrStdin()).ReadBytes('\n')
+	})
 	if strings.TrimSpace(string(answer)) == "yes" {
 		return nil
 	}

@@ -11,15 +11,22 @@ import (
 
 func TestOnlyAHaltedSiteIsReportedAsNotStarted(t *testing.T) {
 	newStatus := func(running, finished *core.Progress) *orchestrator.Status {
-		return &orchestrator.Status{Sites: []core.SiteStatus{{Name: "later", Orchestration: &core.Orchestration{Running: running, Finished: finished}}}}
+		return &orchestrator.Status{
+			Sites: []core.SiteStatus{
+				{Name: "later", Orchestration: &core.Orchestration{Running: running, Finished: finished}},
+			},
+		}
 	}
-	refused, earlier := &core.Progress{ID: "failed", Outcome: core.OutcomeRefused}, &core.Progress{ID: "earlier", Outcome: core.OutcomeRunning}
+	refused, earlier := &core.Progress{ID: "failed", Outcome: core.OutcomeRefused},
+		&core.Progress{ID: "earlier", Outcome: core.OutcomeRunning}
 	for name, test := range map[string]struct {
 		status   *orchestrator.Status
 		isHalted bool
 	}{
-		"inactive":                    {&orchestrator.Status{}, true},
-		"queued":                      {newStatus(&core.Progress{ID: "failed", Outcome: core.OutcomeRunning}, nil), true},
+		"inactive": {&orchestrator.Status{}, true},
+		"queued": {
+			newStatus(&core.Progress{ID: "failed", Outcome: core.OutcomeRunning}, nil), true,
+		},
 		"refused":                     {newStatus(nil, refused), true},
 		"follows a running step":      {newStatus(earlier, nil), false},
 		"refused during another step": {newStatus(earlier, refused), false},
@@ -35,8 +42,12 @@ func TestOnlyAHaltedSiteIsReportedAsNotStarted(t *testing.T) {
 
 func TestSiteQueuedBehindARunningSiteIsNotReportedAsNotStarted(t *testing.T) {
 	status := &orchestrator.Status{Sites: []core.SiteStatus{
-		{Name: "b", Orchestration: &core.Orchestration{Running: &core.Progress{ID: "earlier", Outcome: core.OutcomeRunning}}},
-		{Name: "c", Orchestration: &core.Orchestration{Running: &core.Progress{ID: "failed", Outcome: core.OutcomeRunning}}},
+		{Name: "b", Orchestration: &core.Orchestration{
+			Running: &core.Progress{ID: "earlier", Outcome: core.OutcomeRunning},
+		}},
+		{Name: "c", Orchestration: &core.Orchestration{
+			Running: &core.Progress{ID: "failed", Outcome: core.OutcomeRunning},
+		}},
 	}}
 	lines := describeLaterSites([]plan.Site{{Name: "b"}, {Name: "c"}}, "failed", status)
 	if !strings.Contains(lines, "may continue: b, c") {

@@ -21,7 +21,8 @@ func newVersionCommand() *cobra.Command {
 			if !found {
 				return errors.New("this binary was built without module information")
 			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "cutover %s %s/%s %s\n", build.Main.Version, runtime.GOOS, runtime.GOARCH, build.GoVersion)
+			_, err := fmt.Fprintf(command.OutOrStdout(), "cutover %s %s/%s %s\n", build.Main.Version, runtime.GOOS,
+				runtime.GOARCH, build.GoVersion)
 			return err
 		},
 	}

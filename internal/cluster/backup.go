@@ -34,17 +34,22 @@ func WriteBackup(ctx context.Context, output io.Writer, clusters ...*Client) err
 			case status.BuildVersion < version.Version4:
 				failures = append(failures, fmt.Errorf("%s runs a release without backups; upgrade it", node.Address))
 			case !status.Control.IsUsable() || status.Recovering:
-				failures = append(failures, fmt.Errorf("%s has no current copy: cluster %s is %s", node.Address, status.Cluster, status.Control.Phase))
+				failures = append(failures, fmt.Errorf("%s has no current copy: cluster %s is %s", node.Address,
+					status.Cluster, status.Control.Phase))
 			default:
 				candidates = append(candidates, candidate{client.nodes[index], status})
 			}
 		}
 	}
 	getRank := func(c candidate) int {
-		return slices.Index([]bool{c.status.Control.IsPrimary(c.status.Cluster) && !c.status.IsLeader, c.status.Control.IsPrimary(c.status.Cluster), true}, true)
+		return slices.Index([]bool{
+			c.status.Control.IsPrimary(c.status.Cluster) &&
+				!c.status.IsLeader, c.status.Control.IsPrimary(c.status.Cluster), true,
+		}, true)
 	}
 	slices.SortStableFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(b.status.Control.Configuration.Epoch, a.status.Control.Configuration.Epoch), cmp.Compare(getRank(a), getRank(b)))
+		return cmp.Or(cmp.Compare(b.status.Control.Configuration.Epoch, a.status.Control.Configuration.Epoch),
+			cmp.Compare(getRank(a), getRank(b)))
 	})
 	for _, next := range candidates {
 		// A cluster of an earlier epoch may be an old copy that takes itself for the primary.

@@ -45,9 +45,10 @@ type Client struct {
 	PollInterval time.Duration
 	// NewStatusRequest, if set before Run, returns the request of each poll.
 	NewStatusRequest func() *replication.StatusRequest
-	// OtherCluster, if set before Run, is the client whose silence each poll reports as StatusRequest.PeerSilence.
+	// OtherCluster, if set before Run, is the client whose idle time each poll reports as StatusRequest.PeerIdleTime.
 	OtherCluster *Client
-	// PlannedRelays, if set before any call, is the Confirmation.PlannedRelays of a bridge that relays calls to this cluster.
+	// PlannedRelays, if set before any call, is the Confirmation.PlannedRelays of a bridge that relays calls to this
+	// cluster.
 	PlannedRelays string
 
 	address Address
@@ -71,13 +72,18 @@ type peer struct {
 
 // New returns a client. It connects on first use, and Run closes it.
 func New(address Address, dial network.DialFunc) *Client {
-	c := &Client{PollInterval: pollInterval, address: address, roundTrips: make([]time.Duration, len(address.Endpoints)), minRoundTrips: make([]time.Duration, len(address.Endpoints))}
+	c := &Client{
+		PollInterval: pollInterval, address: address, roundTrips: make([]time.Duration, len(address.Endpoints)),
+		minRoundTrips: make([]time.Duration, len(address.Endpoints)),
+	}
 	var order []peer
 	for index, endpoint := range address.Endpoints {
 		c.nodes = append(c.nodes, wire.NewEndpointClient(address.Format, endpoint, c.recordDials(index, dial)))
 		c.views = append(c.views, NodeView{Address: endpoint, DialErr: errNotDialed})
 		c.receivedAt = append(c.receivedAt, time.Now())
-		order = append(order, peer{&hedge.Peer[replication.Endpoint]{Destination: c.nodes[index]}, index, make(chan struct{}, 1)})
+		order = append(order, peer{
+			&hedge.Peer[replication.Endpoint]{Destination: c.nodes[index]}, index, make(chan struct{}, 1),
+		})
 	}
 	c.order.Store(&order)
 	return c
@@ -85,7 +91,8 @@ func New(address Address, dial network.DialFunc) *Client {
 
 var errNotDialed = errors.New("no dial has finished")
 
-// recordDials returns a dialer that stores each result in the view of the node at index. A nil dial means network.DialTCP.
+// recordDials returns a dialer that stores each result in the view of the node at index. A nil dial means
+// network.DialTCP.
 func (c *Client) recordDials(index int, dial network.DialFunc) network.DialFunc {
 	if dial == nil {
 		dial = network.DialTCP
@@ -129,7 +136,7 @@ func (c *Client) pollNode(ctx context.Context, index int) {
 	}
 	if c.OtherCluster != nil {
 		request = cmp.Or(request, &replication.StatusRequest{})
-		request.PeerSilence = c.OtherCluster.getSilence()
+		request.PeerIdleTime = c.OtherCluster.getIdleTime()
 	}
 	sentAt := time.Now()
 	status, err := c.nodes[index].GetStatus(ctx, request)
@@ -149,15 +156,15 @@ func (c *Client) pollNode(ctx context.Context, index int) {
 	c.updateOrder()
 }
 
-// getSilence returns the positive time since any node last sent anything, or since New.
-func (c *Client) getSilence() time.Duration {
+// getIdleTime returns the positive time since any node last sent anything, or since New.
+func (c *Client) getIdleTime() time.Duration {
 	c.mutex.Lock()
-	silence := time.Since(slices.MaxFunc(c.receivedAt, time.Time.Compare))
+	idleTime := time.Since(slices.MaxFunc(c.receivedAt, time.Time.Compare))
 	c.mutex.Unlock()
 	for _, node := range c.nodes {
-		silence = min(silence, time.Since(node.GetLastArrival()))
+		idleTime = min(idleTime, time.Since(node.GetLastArrival()))
 	}
-	return max(silence, time.Nanosecond)
+	return max(idleTime, time.Nanosecond)
 }
 
 // updateOrder sorts the nodes by rank. It aborts the calls of a node only if that cannot answer and another can:
@@ -229,14 +236,17 @@ func callOnce[Q, R any](ctx context.Context, c *Client, call method[Q, R], reque
 // callUntilAvailable repeats callOnce. Only one copy is ever in flight.
 func callUntilAvailable[Q, R any](ctx context.Context, c *Client, call method[Q, R], request *Q) (*R, error) {
 	for {
-		if reply, err := callOnce(ctx, c, call, request); !errors.Is(err, kv.ErrUnavailable) || !wakeup.Sleep(ctx, retryInterval) {
+		if reply, err := callOnce(ctx, c, call, request); !errors.Is(err, kv.ErrUnavailable) ||
+			!wakeup.Sleep(ctx, retryInterval) {
 			return reply, err
 		}
 	}
 }
 
 // callAny tries every node. It is for rare calls, and needs no polls.
-func callAny[Q, R any](ctx context.Context, order []peer, delay time.Duration, call method[Q, R], request *Q) (*R, error) {
+func callAny[Q, R any](
+	ctx context.Context, order []peer, delay time.Duration, call method[Q, R], request *Q,
+) (*R, error) {
 	reply, _, err := hedge.Call(ctx, order, delay, func(ctx context.Context, node peer) (*R, error) {
 		return call(node.Destination, ctx, request)
 	})
@@ -268,7 +278,8 @@ func (c *Client) Execute(ctx context.Context, command *replication.Command) (*re
 	return callAny(ctx, c.listExecutors(command), hedge.DefaultDelay, replication.Endpoint.Execute, command)
 }
 
-// listExecutors returns the nodes in the order in which to try command. A node that does not reach the other cluster refuses a promote.
+// listExecutors returns the nodes in the order in which to try command. A node that does not reach the other cluster
+// refuses a promote.
 func (c *Client) listExecutors(command *replication.Command) []peer {
 	order := *c.order.Load()
 	if command.Transition == nil || command.Transition.Kind != replication.Promote {
@@ -277,18 +288,23 @@ func (c *Client) listExecutors(command *replication.Command) []peer {
 	view := c.GetView()
 	index := max(0, slices.IndexFunc(order, func(candidate peer) bool {
 		node := view.Nodes[candidate.index]
-		return node.IsFresh() && node.Status.Control.Link.IsRetaining() && node.Status.PeerContactAge <= maxExecutorContactAge
+		return node.IsRecent() && node.Status.Control.Link.IsRetaining() &&
+			node.Status.PeerContactAge <= maxExecutorContactAge
 	}))
 	return slices.Concat(order[index:], order[:index])
 }
 
 // ReadChanges is replication.Endpoint's ReadChanges on the preferred node.
-func (c *Client) ReadChanges(ctx context.Context, request *replication.ReadChangesRequest) (*replication.ChangeBatch, error) {
+func (c *Client) ReadChanges(
+	ctx context.Context, request *replication.ReadChangesRequest,
+) (*replication.ChangeBatch, error) {
 	return callUntilAvailable(ctx, c, replication.Endpoint.ReadChanges, request)
 }
 
 // ApplyChanges is replication.Endpoint's ApplyChanges on the preferred node.
-func (c *Client) ApplyChanges(ctx context.Context, batch *replication.ChangeBatch) (*replication.Acknowledgement, error) {
+func (c *Client) ApplyChanges(
+	ctx context.Context, batch *replication.ChangeBatch,
+) (*replication.Acknowledgement, error) {
 	return callUntilAvailable(ctx, c, replication.Endpoint.ApplyChanges, batch)
 }
 

@@ -24,7 +24,8 @@ func TestViewKeepsTheCauseOfARefusedDial(t *testing.T) {
 	bound, err := unix.Getsockname(descriptor)
 	testsupport.RequireNoError(t, err)
 	address := fmt.Sprintf("127.0.0.1:%d", bound.(*unix.SockaddrInet4).Port)
-	dialTLS := securitytest.Issue(t, t.TempDir(), "orchestrator").WrapDialer(network.DialTCP, security.Identity{Role: security.RoleNode})
+	dialTLS := securitytest.Issue(t, t.TempDir(), "orchestrator").WrapDialer(network.DialTCP,
+		security.Identity{Role: security.RoleNode})
 	for _, format := range []codec.Format{codec.V1, codec.V2} {
 		for index, dial := range []network.DialFunc{nil, network.NewDialer(network.ClassControl), dialTLS} {
 			client := New(Address{Format: format, Endpoints: []string{address}}, dial)

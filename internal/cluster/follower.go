@@ -138,8 +138,11 @@ func mergeTopologies(record, planned kv.Topology, plannedViews []View) kv.Topolo
 				status := node.Status
 				if status != nil && node.Age < maxUnlistedAge && status.Cluster == listed.Name &&
 					status.Control.Phase == replication.PhaseReady && status.Control.Link.Keyspace == record.Keyspace &&
-					!slices.ContainsFunc(listed.Nodes, func(server kv.Server) bool { return server.Address == node.Address }) {
-					listed.Nodes = append(slices.Clip(listed.Nodes), kv.Server{Name: status.Node, Address: node.Address})
+					!slices.ContainsFunc(listed.Nodes, func(server kv.Server) bool {
+						return server.Address == node.Address
+					}) {
+					listed.Nodes = append(slices.Clip(listed.Nodes),
+						kv.Server{Name: status.Node, Address: node.Address})
 				}
 			}
 		}

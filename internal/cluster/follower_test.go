@@ -27,7 +27,8 @@ func TestFollowerAdoptsOnlyNewerRecordsOfItsKeyspace(t *testing.T) {
 	first, second, third := describeCluster("a", "a:1", "a:2"), describeCluster("b", "b:1"), describeCluster("c", "c:1")
 	source := New(Address{Format: codec.V2, Endpoints: first.ListAddresses()}, dial)
 	target := New(Address{Format: codec.V2, Endpoints: second.ListAddresses()}, dial)
-	follower := NewFollower(kv.Topology{Keyspace: followedKeyspace, Clusters: []kv.ClusterTopology{first, second}}, dial, source, target)
+	follower := NewFollower(kv.Topology{Keyspace: followedKeyspace, Clusters: []kv.ClusterTopology{first, second}},
+		dial, source, target)
 	defer follower.Close()
 	for _, step := range []struct {
 		version     uint64
@@ -53,7 +54,8 @@ func TestFollowerAdoptsOnlyNewerRecordsOfItsKeyspace(t *testing.T) {
 		for _, listed := range topology.Clusters {
 			addresses = append(addresses, listed.ListAddresses())
 		}
-		if actual := fmt.Sprint(topology.Version, addresses); actual != step.expected || len(follower.ListClients()) != step.clientCount {
+		if actual := fmt.Sprint(topology.Version, addresses); actual != step.expected ||
+			len(follower.ListClients()) != step.clientCount {
 			t.Errorf("after %+v the topology is %s, with %d clients", step, actual, len(follower.ListClients()))
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	rankFollower
 	// rankImpaired is a node that answers polls, but would hold or refuse other calls.
 	rankImpaired
-	rankSilent
+	rankUnresponsive
 )
 
 // maxDelaySample keeps one long pause from counting as load for long after it.
@@ -27,17 +27,18 @@ const delayHalfLife = time.Second
 
 // updateDelay returns NodeView.Delay after a reply that came gap after the previous one.
 func updateDelay(delay, gap, expectedGap time.Duration) time.Duration {
-	return max(time.Duration(float64(delay)*math.Exp2(-float64(gap)/float64(delayHalfLife))), min(gap-expectedGap, maxDelaySample))
+	return max(time.Duration(float64(delay)*math.Exp2(-float64(gap)/float64(delayHalfLife))),
+		min(gap-expectedGap, maxDelaySample))
 }
 
-// rankNodes is the failure detector of a cluster's nodes. Silence counts only beyond
+// rankNodes is the failure detector of a cluster's nodes. Idle time counts only beyond
 // the recent delays of that node and of most others, so a busy cluster keeps its ranks.
 func rankNodes(view View) []rank {
 	delays := make([]time.Duration, len(view.Nodes))
 	var leaderTerm uint64
 	for index, node := range view.Nodes {
 		// A pause of this process makes every node late at once.
-		delays[index] = max(node.Delay, min(node.Age-FreshAge, maxDelaySample))
+		delays[index] = max(node.Delay, min(node.Age-MaxRecentAge, maxDelaySample))
 		if node.Status != nil && node.Err == nil && node.Status.IsLeader {
 			leaderTerm = max(leaderTerm, node.Status.Term)
 		}
@@ -49,11 +50,12 @@ func rankNodes(view View) []rank {
 			slices.Sort(others)
 			delay = max(delay, others[(len(others)-1)/2])
 		}
-		timeout := FreshAge + replication.DelayFactor*delay
+		timeout := MaxRecentAge + replication.DelayFactor*delay
 		switch status := node.Status; {
 		case status == nil || node.Err != nil || node.Age > timeout:
-			ranks[index] = rankSilent
-		case status.Leader == "" || status.Term < leaderTerm || status.Recovering || status.IsLagging || status.LogWriteAge > timeout:
+			ranks[index] = rankUnresponsive
+		case status.Leader == "" || status.Term < leaderTerm || status.Recovering || status.IsLagging ||
+			status.LogWriteAge > timeout:
 			ranks[index] = rankImpaired
 		case !status.IsLeader:
 			ranks[index] = rankFollower

@@ -9,27 +9,40 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-func TestLeaderIsAbandonedOnlyIfItIsSilentBeyondTheLoad(t *testing.T) {
-	const late = 2 * FreshAge
+func TestLeaderIsAbandonedOnlyIfItIsUnresponsiveBeyondTheLoad(t *testing.T) {
+	const late = 2 * MaxRecentAge
 	for name, test := range map[string]struct {
 		modify   func(leader, first, second *NodeView)
 		expected []rank
 	}{
-		"healthy":        {func(_, _, _ *NodeView) {}, []rank{rankLeader, rankFollower, rankFollower}},
-		"leader cut off": {func(leader, _, _ *NodeView) { leader.Age = late }, []rank{rankSilent, rankFollower, rankFollower}},
-		"leader exited":  {func(leader, _, _ *NodeView) { leader.Err = kv.ErrUnavailable }, []rank{rankSilent, rankFollower, rankFollower}},
-		"leader busy":    {func(leader, _, _ *NodeView) { leader.Age, leader.Delay = late, FreshAge/2 }, []rank{rankLeader, rankFollower, rankFollower}},
+		"healthy": {func(_, _, _ *NodeView) {}, []rank{rankLeader, rankFollower, rankFollower}},
+		"leader cut off": {func(leader, _, _ *NodeView) {
+			leader.Age = late
+		}, []rank{rankUnresponsive, rankFollower, rankFollower}},
+		"leader exited": {func(leader, _, _ *NodeView) {
+			leader.Err = kv.ErrUnavailable
+		}, []rank{rankUnresponsive, rankFollower, rankFollower}},
+		"leader busy": {func(leader, _, _ *NodeView) {
+			leader.Age, leader.Delay = late, MaxRecentAge/2
+		}, []rank{rankLeader, rankFollower, rankFollower}},
 		"cluster busy": {func(leader, first, second *NodeView) {
-			leader.Age, first.Delay, second.Delay = late, FreshAge/2, FreshAge/2
+			leader.Age, first.Delay, second.Delay = late, MaxRecentAge/2, MaxRecentAge/2
 		},
 			[]rank{rankLeader, rankFollower, rankFollower}},
-		"one follower busy": {func(leader, first, _ *NodeView) { leader.Age, first.Delay = late, FreshAge }, []rank{rankSilent, rankFollower, rankFollower}},
-		"first reply after a pause": {func(leader, first, second *NodeView) { leader.Age, first.Delay, second.Age = late, late, late },
+		"one follower busy": {func(leader, first, _ *NodeView) {
+			leader.Age, first.Delay = late, MaxRecentAge
+		}, []rank{rankUnresponsive, rankFollower, rankFollower}},
+		"first reply after a pause": {func(leader, first, second *NodeView) {
+			leader.Age, first.Delay, second.Age = late, late, late
+		},
 			[]rank{rankLeader, rankFollower, rankFollower}},
 		"busy leader deposed": {func(leader, first, second *NodeView) {
-			leader.Age, leader.Delay, first.Status.IsLeader, first.Status.Term, second.Status.Term = late, FreshAge, true, 2, 2
+			leader.Age, leader.Delay, first.Status.IsLeader, first.Status.Term, second.Status.Term = late, MaxRecentAge,
+				true, 2, 2
 		}, []rank{rankImpaired, rankLeader, rankFollower}},
-		"stalled disk and catch-up": {func(leader, first, _ *NodeView) { leader.Status.LogWriteAge, first.Status.IsLagging = late, true },
+		"stalled disk and catch-up": {func(leader, first, _ *NodeView) {
+			leader.Status.LogWriteAge, first.Status.IsLagging = late, true
+		},
 			[]rank{rankImpaired, rankImpaired, rankFollower}},
 	} {
 		nodes := make([]NodeView, 3)

@@ -6,8 +6,8 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// FreshAge is the age up to which a node's status describes it.
-const FreshAge = 300 * time.Millisecond
+// MaxRecentAge is the age up to which a node's status describes it.
+const MaxRecentAge = 300 * time.Millisecond
 
 // View is the latest status of each node of a cluster.
 type View struct {
@@ -29,24 +29,24 @@ type NodeView struct {
 	DialErr error
 }
 
-// IsFresh reports whether the node answered its latest poll, recently.
-func (n NodeView) IsFresh() bool { return n.Status != nil && n.Err == nil && n.Age <= FreshAge }
+// IsRecent reports whether the node answered its latest poll, recently.
+func (n NodeView) IsRecent() bool { return n.Status != nil && n.Err == nil && n.Age <= MaxRecentAge }
 
-// GetFresh returns the statuses of the fresh nodes.
-func (v View) GetFresh() []*replication.Status {
+// GetRecent returns the statuses of the recent nodes.
+func (v View) GetRecent() []*replication.Status {
 	var statuses []*replication.Status
 	for _, node := range v.Nodes {
-		if node.IsFresh() {
+		if node.IsRecent() {
 			statuses = append(statuses, node.Status)
 		}
 	}
 	return statuses
 }
 
-// GetLeader returns the status of the fresh leader with the highest term.
+// GetLeader returns the status of the recent leader with the highest term.
 func (v View) GetLeader() (*replication.Status, bool) {
 	var leader *replication.Status
-	for _, status := range v.GetFresh() {
+	for _, status := range v.GetRecent() {
 		if status.IsLeader && (leader == nil || status.Term > leader.Term) {
 			leader = status
 		}
@@ -54,11 +54,11 @@ func (v View) GetLeader() (*replication.Status, bool) {
 	return leader, leader != nil
 }
 
-// GetLatest returns the status of the leader of the highest term or, if that is not fresh, of the most advanced node that follows it.
-// Either is committed state, and may not be the newest.
+// GetLatest returns the status of the leader of the highest term or, if that is not recent, of the most advanced node
+// that follows it. Either is committed state, and may not be the newest.
 func (v View) GetLatest() (*replication.Status, bool) {
 	var latest *replication.Status
-	for _, status := range v.GetFresh() {
+	for _, status := range v.GetRecent() {
 		switch {
 		case !status.IsLeader && (status.Leader == "" || status.Recovering || status.IsLagging):
 		case latest == nil, status.Term > latest.Term,

@@ -35,7 +35,8 @@ type appender struct {
 
 	// queuedTerm and queuedVote belong to the loop: the newest values enqueued.
 	queuedTerm, queuedVote uint64
-	// commitIndex and quietTickCount belong to the loop too: the argument of the last tick, and the idle ticks since it changed.
+	// commitIndex and quietTickCount belong to the loop too: the argument of the last tick, and the idle ticks since it
+	// changed.
 	commitIndex    uint64
 	quietTickCount int
 
@@ -47,7 +48,8 @@ type appender struct {
 
 func newAppender(n *Node, applier *applier) *appender {
 	return &appender{
-		node: n, applier: applier, queue: newMailbox[appendTask](), queuedTerm: n.storage.term, queuedVote: n.storage.vote,
+		node: n, applier: applier, queue: newMailbox[appendTask](), queuedTerm: n.storage.term,
+		queuedVote:  n.storage.vote,
 		commitIndex: max(n.storedCommitIndex, n.checkpoints.getID().Index), quietTickCount: commitRecordTicks,
 		slowWrites: newSlowStage(n.logger, "a log write was slow; check the disk"),
 	}
@@ -78,7 +80,8 @@ func (a *appender) tick(commitIndex uint64) {
 		a.commitIndex, a.quietTickCount = commitIndex, 0
 	}
 	if a.quietTickCount < commitRecordTicks && a.isIdle() {
-		if a.quietTickCount++; a.quietTickCount == commitRecordTicks {
+		a.quietTickCount++
+		if a.quietTickCount == commitRecordTicks {
 			a.pushTask(appendTask{message: &raftpb.Message{Term: new(a.queuedTerm), Vote: new(a.queuedVote)}})
 		}
 	}
@@ -133,7 +136,8 @@ func (a *appender) run(ctx context.Context) error {
 
 func (a *appender) addTask(task appendTask) error {
 	message, entries := task.message, task.message.GetEntries()
-	isContiguous := len(entries) == 0 || len(a.entries) == 0 || entries[0].GetIndex() == a.entries[len(a.entries)-1].GetIndex()+1
+	isContiguous := len(entries) == 0 || len(a.entries) == 0 ||
+		entries[0].GetIndex() == a.entries[len(a.entries)-1].GetIndex()+1
 	// After a restart, the term of a record decides whether its entries were accepted.
 	skipsTerm := len(a.entries) > 0 && message.GetTerm() > a.entries[0].GetTerm()+1
 	if !isContiguous || skipsTerm {

@@ -42,8 +42,8 @@ type applier struct {
 	slowEntries *slowStage
 
 	applied entryID
-	// freshStarts is checkpoint.freshStarts at applied.
-	freshStarts []entryID
+	// clockTermStarts is checkpoint.clockTermStarts at applied.
+	clockTermStarts []entryID
 	// previous is the machine's last checkpoint or restore. It holds a reference.
 	previous checkpoint
 	// required was fetched after ErrCheckpointRequired. Entries are skipped up to
@@ -75,7 +75,7 @@ func newApplier(n *Node) *applier {
 		timer:       time.NewTimer(n.tuning.checkpointInterval),
 		written:     make(chan writeResult, 1),
 	}
-	a.applied, a.freshStarts = a.previous.id, a.previous.freshStarts
+	a.applied, a.clockTermStarts = a.previous.id, a.previous.clockTermStarts
 	n.reads.advance(a.applied.Index)
 	a.scheduleCheckpoint()
 	return a
@@ -165,7 +165,7 @@ func (a *applier) applyEntry(ctx context.Context, entry *raftpb.Entry) error {
 		err := a.executeCommands(entry)
 		a.slowEntries.recordDuration(time.Since(startedAt))
 		if err == nil {
-			a.freshStarts = appendFreshStart(a.freshStarts, a.applied, getEntryID(entry))
+			a.clockTermStarts = appendClockTermStart(a.clockTermStarts, a.applied, getEntryID(entry))
 			a.applied = getEntryID(entry)
 			a.byteCount += getEntrySize(entry)
 			a.node.reads.advance(a.applied.Index)
@@ -202,12 +202,14 @@ func (a *applier) executeCommands(entry *raftpb.Entry) error {
 // fetchRequired asks the peers in turn until one supplies a checkpoint at or past index.
 func (a *applier) fetchRequired(ctx context.Context, index uint64) (*checkpoint, error) {
 	if len(a.node.getMembers().listOthers()) == 0 {
-		return nil, fmt.Errorf("apply the entry at index %d in a cluster without peers: %w", index, ErrCheckpointRequired)
+		return nil, fmt.Errorf("apply the entry at index %d in a cluster without peers: %w", index,
+			ErrCheckpointRequired)
 	}
 	a.isFetching.Store(true)
 	defer a.isFetching.Store(false)
 	for {
-		fetched, err := a.node.fetchCheckpoint(ctx, fetchRequest{leader: a.node.leadership.Load().leader, minimumIndex: index})
+		fetched, err := a.node.fetchCheckpoint(ctx,
+			fetchRequest{leader: a.node.leadership.Load().leader, minimumIndex: index})
 		if err != nil {
 			return nil, err
 		}
@@ -227,7 +229,7 @@ func (a *applier) restore(source checkpoint) error {
 		return fmt.Errorf("restore the checkpoint at index %d: %w", source.id.Index, err)
 	}
 	a.setPrevious(source)
-	a.applied, a.freshStarts, a.required = source.id, source.freshStarts, nil
+	a.applied, a.clockTermStarts, a.required = source.id, source.clockTermStarts, nil
 	a.scheduleCheckpoint()
 	a.node.reads.advance(a.applied.Index)
 	return nil
@@ -239,7 +241,7 @@ func (a *applier) setPrevious(next checkpoint) {
 }
 
 func (a *applier) startCheckpoint(ctx context.Context) {
-	write, id, freshStarts, previous := a.node.machine.Checkpoint(), a.applied, a.freshStarts, a.previous.root
+	write, id, clockTermStarts, previous := a.node.machine.Checkpoint(), a.applied, a.clockTermStarts, a.previous.root
 	a.scheduleCheckpoint()
 	ctx, a.cancelWrite = context.WithCancel(ctx)
 	go func() {
@@ -248,7 +250,7 @@ func (a *applier) startCheckpoint(ctx context.Context) {
 			a.written <- writeResult{err: fmt.Errorf("write the checkpoint at index %d: %w", id.Index, err)}
 			return
 		}
-		result := checkpoint{id: id, root: root, freshStarts: freshStarts}
+		result := checkpoint{id: id, root: root, clockTermStarts: clockTermStarts}
 		a.written <- writeResult{checkpoint: result, err: a.node.checkpoints.save(result)}
 	}()
 }

@@ -87,7 +87,8 @@ func (l *loop) advanceLeader(now time.Time) {
 	if l.startReadRound() {
 		round.readRound = reads.lastRound
 	}
-	if l.flush(); hasEntry {
+	l.flush()
+	if hasEntry {
 		round.index, _ = l.node.storage.LastIndex() // MemoryStorage never fails here
 	}
 	if hasEntry || round.readRound != 0 {
@@ -95,11 +96,13 @@ func (l *loop) advanceLeader(now time.Time) {
 	}
 }
 
-// advanceFollower queues this node's requests if its answer is due, and otherwise returns the link that must not be flushed.
+// advanceFollower queues this node's requests if its answer is due, and otherwise returns the link that must not be
+// flushed.
 func (l *loop) advanceFollower(now time.Time, isTick bool) (held *link) {
 	lastIndex, _ := l.node.storage.LastIndex() // MemoryStorage never fails here
 	_, durable := l.node.storage.getPosition()
-	if _, hasFullEntry := l.node.proposals.getFill(); !isTick && !hasFullEntry && !l.answer.isDue(durable.Index < lastIndex) {
+	if _, hasFullEntry := l.node.proposals.getFill(); !isTick && !hasFullEntry &&
+		!l.answer.isDue(durable.Index < lastIndex) {
 		return l.node.transport.getLink(l.leader, purposeData)
 	}
 	hasRead, hasCommands := l.requestReadIndex(now), l.advanceProposals(now)

@@ -89,7 +89,8 @@ func getCPUTime(b *testing.B, scope int) time.Duration {
 func BenchmarkLoad(b *testing.B) {
 	for _, load := range []struct{ writeRate, readRate float64 }{{20, 20}, {20, 40000}, {8000, 40000}, {80000, 40000}} {
 		for _, link := range []linkConditions{{}, {delay: time.Millisecond}, {lossPercent: 1}, {lossPercent: 10}} {
-			name := fmt.Sprintf("writes=%v/reads=%v/delay=%v/loss=%v", load.writeRate, load.readRate, link.delay, link.lossPercent)
+			name := fmt.Sprintf("writes=%v/reads=%v/delay=%v/loss=%v", load.writeRate, load.readRate, link.delay,
+				link.lossPercent)
 			b.Run(name, func(b *testing.B) { runLoad(b, load.writeRate, load.readRate, link) })
 		}
 	}
@@ -103,12 +104,15 @@ func runLoad(b *testing.B, writeRate, readRate float64, link linkConditions) {
 	for _, format := range []codec.Format{codec.V1, codec.V2} {
 		c := newTestCluster(b, format, 5)
 		c.wrapSocket = sockets.add
-		c.newMachine = func(index int, _ *disk.Store) StateMachine { return timingMachine{index: index, writes: writes} }
+		c.newMachine = func(index int, _ *disk.Store) StateMachine {
+			return timingMachine{index: index, writes: writes}
+		}
 		c.startAll()
 		clusters = append(clusters, c)
 	}
 	sockets.setLoss(b, link.lossPercent, clusters...)
-	startPacketCount, startTerm := sockets.countPackets(), clusters[0].getProcess(0).GetState().Term+clusters[1].getProcess(0).GetState().Term
+	startPacketCount, startTerm := sockets.countPackets(),
+		clusters[0].getProcess(0).GetState().Term+clusters[1].getProcess(0).GetState().Term
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	getNodeTime := func() time.Duration { return getCPUTime(b, unix.RUSAGE_SELF) - getCPUTime(b, unix.RUSAGE_THREAD) }
@@ -142,8 +146,11 @@ func runLoad(b *testing.B, writeRate, readRate float64, link linkConditions) {
 	b.ReportMetric((getNodeTime()-startCPU).Seconds()/elapsed, "cores")
 	b.ReportMetric(float64(sockets.countPackets()-startPacketCount)/2/elapsed, "packets/s")
 	b.ReportMetric(float64(clusters[1].getProcess(0).GetState().CommitIndex)/elapsed, "entries/s")
-	b.ReportMetric(float64(clusters[0].getProcess(0).GetState().Term+clusters[1].getProcess(0).GetState().Term-startTerm), "elections")
-	testsupport.WaitUntil(b, testTimeout, "every read has finished", func() bool { return reads.getCount() == readCount })
+	b.ReportMetric(float64(clusters[0].getProcess(0).GetState().Term+clusters[1].getProcess(0).GetState().Term-
+		startTerm), "elections")
+	testsupport.WaitUntil(b, testTimeout, "every read has finished", func() bool {
+		return reads.getCount() == readCount
+	})
 	for _, c := range clusters {
 		for index := range c.nodes {
 			testsupport.RequireNoError(b, c.getProcess(index).ReadBarrier(b.Context()))

@@ -49,7 +49,8 @@ func (t *catchUpThrottle) getRecentIndex() uint64 {
 }
 
 func (t *catchUpThrottle) tick(lastIndex, commitIndex uint64) {
-	if t.stalledTickCount++; commitIndex == lastIndex || commitIndex > t.commitIndexes[(t.position+lagTicks-1)%lagTicks] {
+	t.stalledTickCount++
+	if commitIndex == lastIndex || commitIndex > t.commitIndexes[(t.position+lagTicks-1)%lagTicks] {
 		t.stalledTickCount = 0
 	}
 	t.commitIndexes[t.position] = commitIndex
@@ -61,7 +62,8 @@ func (t *catchUpThrottle) tick(lastIndex, commitIndex uint64) {
 func (t *catchUpThrottle) addCredit(byteCount int64) {
 	for id := range t.followers {
 		follower := &t.followers[id]
-		if follower.creditBytes += byteCount; len(follower.messages) == 0 {
+		follower.creditBytes += byteCount
+		if len(follower.messages) == 0 {
 			follower.creditBytes = min(follower.creditBytes, maxEntryBytes)
 		}
 	}
@@ -88,7 +90,8 @@ func (t *catchUpThrottle) takeNext(peer nodeID) *raftpb.Message {
 		return nil
 	}
 	message := follower.messages[0]
-	if len(message.GetEntries()) > 0 && getLastIndex(message) <= t.getLagIndex() && t.stalledTickCount < commitStallTicks {
+	if len(message.GetEntries()) > 0 && getLastIndex(message) <= t.getLagIndex() &&
+		t.stalledTickCount < commitStallTicks {
 		if follower.creditBytes <= 0 {
 			return nil
 		}
@@ -118,7 +121,8 @@ func (l *loop) sendAppends(peer nodeID) {
 // has one, so an overload or a long command, which delays every applier, does not send all clients to the leader.
 func (l *loop) recordLagIndex(received *envelope) {
 	message := received.Message
-	if !message.isFromLeader() || message.Term < l.term || received.Stamp.Echo != l.replica.own.Generation {
+	if !message.isFromLeader() || message.Term < l.term ||
+		received.PeerHeader.AcknowledgedGeneration != l.replica.own.Generation {
 		return
 	}
 	if lastIndex, _ := l.node.storage.LastIndex(); lastIndex < received.LagIndex || l.node.lacksCommittedEntries() {

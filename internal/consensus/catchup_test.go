@@ -20,7 +20,9 @@ var testEntries = []*raftpb.Entry{{Data: make([]byte, testAppendBytes-entryOverh
 
 // newAppend returns an append of testAppendBytes for laggingPeer that ends at index.
 func newAppend(index uint64) *raftpb.Message {
-	return &raftpb.Message{Type: raftpb.MsgApp.Enum(), To: new(uint64(laggingPeer)), Index: new(index - 1), Entries: testEntries}
+	return &raftpb.Message{
+		Type: raftpb.MsgApp.Enum(), To: new(uint64(laggingPeer)), Index: new(index - 1), Entries: testEntries,
+	}
 }
 
 // newBackloggedThrottle returns a throttle that holds entries 1 to throttledEntries, which were committed lagTicks ago.
@@ -65,7 +67,8 @@ func TestThrottleAdmitsEverythingWhileCommitsStall(t *testing.T) {
 	for tickCount := 1; tickCount <= commitStallTicks; tickCount++ {
 		throttle.tick(throttledEntries+1, throttledEntries)
 		countAdmitted(throttle)
-		if heldCount := len(throttle.followers[laggingPeer].messages); (heldCount == 0) != (tickCount == commitStallTicks) {
+		if heldCount := len(throttle.followers[laggingPeer].messages); (heldCount == 0) !=
+			(tickCount == commitStallTicks) {
 			t.Fatalf("%d appends are held after %d ticks without a commit", heldCount, tickCount)
 		}
 	}
@@ -96,7 +99,9 @@ func TestReturningFollowerIsLaggingUntilItHasApplied(t *testing.T) {
 	leader := c.waitForLeader()
 	absent, busy := (leader+1)%3, (leader+2)%3
 	c.nodes[absent].isIsolated.Store(true)
-	testsupport.WaitUntil(t, testTimeout, "the follower is disconnected", func() bool { return len(c.getProcess(leader).ListConnectedPeers()) == 1 })
+	testsupport.WaitUntil(t, testTimeout, "the follower is disconnected", func() bool {
+		return len(c.getProcess(leader).ListConnectedPeers()) == 1
+	})
 	func() {
 		for _, index := range []int{absent, busy} {
 			c.getProcess(index).machine.mutex.Lock()

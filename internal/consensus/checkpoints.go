@@ -12,8 +12,9 @@ import (
 type checkpoint struct {
 	id   entryID
 	root disk.Root
-	// freshStarts lists the first entry of each fresh term up to id, and the entry before it. They show where lost histories fork from this one.
-	freshStarts []entryID
+	// clockTermStarts lists the first entry of each clock-derived term up to id, and the entry before it. They show
+	// where lost histories fork from this one.
+	clockTermStarts []entryID
 }
 
 // savedCheckpoint is a checkpoint with the size of its chunks.

@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// clockTable estimates the members' wall clocks, so that no single wrong one decides a fresh term or a revision jump.
-// Every handshake, polls included, and a periodic keepalive supply the samples.
+// clockTable estimates the members' wall clocks, so that no single wrong one decides a clock-derived term or a revision
+// bump. Every handshake, polls included, and a periodic keepalive supply the samples.
 type clockTable struct {
 	// readOwn returns this machine's wall clock.
 	readOwn func() time.Time

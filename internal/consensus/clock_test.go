@@ -9,7 +9,7 @@ import (
 
 const year = 365 * 24 * time.Hour
 
-// A jump or a term that ends a year ahead would make both restores count on from the same value.
+// A revision bump or a term that ends a year ahead would make both restores count on from the same value.
 func TestOneWrongClockMovesNoRestart(t *testing.T) {
 	t.Parallel()
 	for _, offset := range []time.Duration{year, -year} {
@@ -36,7 +36,8 @@ func TestOneWrongClockMovesNoRestart(t *testing.T) {
 					t.Fatalf("restart %d began at %v, but its time is %v", round, start, restartTime)
 				}
 				if term <= previousTerm || term > uint64(time.Now().Add(time.Minute).UnixMilli()) {
-					t.Fatalf("restart %d has term %d after term %d, expected the time in milliseconds", round, term, previousTerm)
+					t.Fatalf("restart %d has term %d after term %d, expected the time in milliseconds", round, term,
+						previousTerm)
 				}
 				previousTerm = term
 				c.stopAll()

@@ -49,7 +49,8 @@ func (s *socketSet) visitSockets(visit func(descriptor int)) {
 		}
 		isVisited[name] = true
 		descriptor, _ := strconv.Atoi(entry.Name())
-		if remote, err := unix.Getpeername(descriptor); err == nil && (hasPort(remote, nil) || hasPort(unix.Getsockname(descriptor))) {
+		if remote, err := unix.Getpeername(descriptor); err == nil &&
+			(hasPort(remote, nil) || hasPort(unix.Getsockname(descriptor))) {
 			visit(descriptor)
 		}
 	}
@@ -72,7 +73,8 @@ func (s *socketSet) setLoss(t testing.TB, lossPercent uint32, clusters ...*testC
 	}
 	s.visitSockets(func(descriptor int) {
 		program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
-		testsupport.RequireNoError(t, unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program))
+		testsupport.RequireNoError(t,
+			unix.SetsockoptSockFprog(descriptor, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &program))
 	})
 }
 

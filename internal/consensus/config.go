@@ -35,7 +35,8 @@ type Config struct {
 	Cluster string
 	Node    string
 	// Peers lists every member, this node included, in any order. Once the membership has changed, the log says who
-	// the members are. Peers then overrides their addresses, and a restart of a quorum also waits for any unknown name in it.
+	// the members are. Peers then overrides their addresses, and a restart of a quorum also waits for any unknown name
+	// in it.
 	Peers []Peer
 	// Listener accepts the peers' connections. Run closes it.
 	Listener net.Listener
@@ -43,10 +44,10 @@ type Config struct {
 	// Disk comes from OpenDisk. The caller closes it after Run has returned.
 	Disk    *disk.Store
 	Machine StateMachine
-	// InitialCommand is applied before the log of a cluster that release v0.1.0 created, which did not log its initial state.
-	// It counts only for a directory of that release. A node with any other learns the command from its peers.
+	// InitialCommand is applied before the log of a cluster that release v0.1.0 created, which did not log its initial
+	// state. It counts only for a directory of that release. A node with any other learns the command from its peers.
 	InitialCommand []byte
-	// NewRestartCommand returns the command that records a restart for which no running members could vouch,
+	// NewRestartCommand returns the command that records a restart after which no running members could verify the log,
 	// so that the disks may be old. A leader that hears from such a node appends it before any further command,
 	// and passes no read barrier until it is committed. One restart may yield several.
 	// The function runs on the loop and must not block. If it is nil, restarts are not recorded.
@@ -58,7 +59,8 @@ type Config struct {
 	OnRecovered func()
 	// OnLeaving, if not nil, is called on the loop when this node has RoleLeaving. Its removal waits until it stops.
 	OnLeaving func()
-	// MemoryBytes is the memory that the process may use, or 0 if that is unknown. It bounds the log that is retained for other members.
+	// MemoryBytes is the memory that the process may use, or 0 if that is unknown. It bounds the log that is retained
+	// for other members.
 	MemoryBytes int64
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
@@ -69,9 +71,10 @@ type Config struct {
 
 // Restart describes the restart of a quorum to Config.NewRestartCommand.
 type Restart struct {
-	// The entries after ProvenIndex may never have been committed before the restart, so a history that the disks have
-	// lost may have others there. This node has applied them while Recovering, unless it lacks a required checkpoint.
-	ProvenIndex uint64
+	// The entries after VerifiedIndex may never have been committed before the restart, so a history that the disks
+	// have lost may have others there. This node has applied them while Recovering, unless it lacks a required
+	// checkpoint.
+	VerifiedIndex uint64
 	// IsFromCopies means that the quorum could start only because of Config.AcceptsCopies.
 	IsFromCopies bool
 	// Time is Node.GetMedianTime.
@@ -104,8 +107,8 @@ type State struct {
 	IsLeader bool
 	// Recovering is true from the start until the node has applied everything
 	// that was committed before it started. It must not answer clients until then.
-	// That includes a restart command, if the node is unproven. A running node is Recovering again from before it
-	// applies an entry that an unproven one may have helped to commit, until a later read barrier has passed.
+	// That includes a restart command, if the node is unverified. A running node is Recovering again from before it
+	// applies an entry that an unverified one may have helped to commit, until a later read barrier has passed.
 	Recovering bool
 	Wait       JoinWait
 	// IsLagging is true from when the log lacks an entry that was committed a second ago, as after a
@@ -114,7 +117,8 @@ type State struct {
 	IsLagging bool
 	// IsDiskStalled means that a log write is stalled while a quorum has fast disks. The node will soon stop applying.
 	IsDiskStalled bool
-	// IsDegraded means that data between this node and a quorum, or its leader, is late, and that a quorum of other nodes has no such fault.
+	// IsDegraded means that data between this node and a quorum, or its leader, is late, and that a quorum of other
+	// nodes has no such fault.
 	IsDegraded bool
 	// SharedSlowness is the second highest of the connected members' SetDelay, as the leader last reported it.
 	SharedSlowness  time.Duration

@@ -41,9 +41,11 @@ type connection struct {
 	// pending holds the frames that flush has not written yet.
 	pending   []byte
 	tryWriter socket.TryWriter
-	// silentTickCount is reset by every read, also of a part of a frame.
-	silentTickCount atomic.Int32
-	stopWatcher     func() bool
+	// idleTickCount is reset by every read, also of a part of a frame.
+	idleTickCount atomic.Int32
+	// writtenBytes and readBytes count from the preamble on, so the two ends agree once everything has arrived.
+	writtenBytes, readBytes atomic.Uint64
+	stopWatcher             func() bool
 }
 
 // newConnection wraps conn, which is closed when ctx ends. The preamble goes out with the first flush.
@@ -61,8 +63,10 @@ func newConnection(ctx context.Context, conn net.Conn, format codec.Format) *con
 
 // Read is the source of c.reader.
 func (c *connection) Read(buffer []byte) (int, error) {
-	defer c.silentTickCount.Store(0)
-	return c.socket.Read(buffer)
+	defer c.idleTickCount.Store(0)
+	count, err := c.socket.Read(buffer)
+	c.readBytes.Add(uint64(count))
+	return count, err
 }
 
 func (c *connection) close() {
@@ -80,7 +84,8 @@ func (c *connection) readPreamble() error {
 		return fmt.Errorf("%w: %w", errRefused, version.CheckPeer("the other node", 0, version.Oldest))
 	}
 	if string(received) != expected {
-		return fmt.Errorf("%w: this node speaks the %v peer protocol, but the other side opened with %q", errRefused, c.format, received)
+		return fmt.Errorf("%w: this node speaks the %v peer protocol, but the other side opened with %q", errRefused,
+			c.format, received)
 	}
 	return nil
 }
@@ -101,7 +106,9 @@ func (c *connection) appendFrame(frame any) {
 
 // tryFlush writes without blocking, and reports whether nothing is left for flush.
 func (c *connection) tryFlush() bool {
-	c.pending = slices.Delete(c.pending, 0, c.tryWriter.TryWrite(c.pending))
+	count := c.tryWriter.TryWrite(c.pending)
+	c.writtenBytes.Add(uint64(count))
+	c.pending = slices.Delete(c.pending, 0, count)
 	return len(c.pending) == 0
 }
 
@@ -109,7 +116,8 @@ func (c *connection) flush() error {
 	if len(c.pending) == 0 {
 		return nil
 	}
-	_, err := c.socket.Write(c.pending)
+	count, err := c.socket.Write(c.pending)
+	c.writtenBytes.Add(uint64(count))
 	c.pending = releaseLargeBuffer(c.pending[:0])
 	return err
 }

@@ -30,7 +30,7 @@ func runTwoEmptyDisks(m *model, n scriptNodes) {
 	m.boot(n.b, modelDisk{})
 	m.restartAndJoin(n, modelDisk{})
 	if n.x.replica != nil {
-		// Node d has nothing more than the floor, which x would now fetch from it.
+		// Node d has nothing more than the lower bound, which x would now fetch from it.
 		n.x.replica.isIncomplete = false
 	}
 }
@@ -98,11 +98,12 @@ func TestCounterexamples(t *testing.T) {
 		required rule
 		script   func(m *model, n scriptNodes)
 	}{
-		{"committed entry lost", ruleFloor, runLostCommittedEntry},
+		{"committed entry lost", ruleLowerBound, runLostCommittedEntry},
 		{"two old disks", ruleEveryMember, runTwoOldDisks},
 		{"two empty disks", ruleIncomplete, runTwoEmptyDisks},
 		{"acknowledgement counted before the restart", rulePollCount, runAcknowledgementCountedBeforeRestart},
-		{"acknowledgement delivered after the restart", ruleEcho, runAcknowledgementDeliveredAfterRestart},
+		{"acknowledgement delivered after the restart", ruleAcknowledgedGeneration,
+			runAcknowledgementDeliveredAfterRestart},
 		{"vote counted before the restart", rulePollCount, runVoteCountedBeforeRestart},
 		{"second vote in a term", ruleTerm, runSecondVote},
 	}
@@ -131,7 +132,7 @@ func TestCounterexamples(t *testing.T) {
 }
 
 // Found by the random model: the grants were meant for the process before the restart.
-func TestDelayedPreVotesDoNotElectNodeBelowFloor(t *testing.T) {
+func TestDelayedPreVotesDoNotElectNodeBelowLowerBound(t *testing.T) {
 	violation := findViolation(func() {
 		m := newModel(5, 0, ruleNone)
 		n := scriptNodes{m.nodes[0], m.nodes[1], m.nodes[2], m.nodes[3], m.nodes[4]}

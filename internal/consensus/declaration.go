@@ -103,12 +103,14 @@ func (n *Node) DeclareDestroyed(ctx context.Context, request Declaration) error 
 		if n.transport.isConnected(member) {
 			return fmt.Errorf("%w: %s", errMemberAnswers, name)
 		}
-		if declared.members = append(declared.members, member); members.isVoter(member) {
+		declared.members = append(declared.members, member)
+		if members.isVoter(member) {
 			remainingCount--
 		}
 	}
 	if size := len(members.voters); remainingCount < members.getQuorumSize() {
-		return fmt.Errorf("no quorum remains without %d of %d members; use %s", size-remainingCount, size, RestoreCommand)
+		return fmt.Errorf("no quorum remains without %d of %d members; use %s", size-remainingCount, size,
+			RestoreCommand)
 	}
 	for requests := n.declarations; ; requests = nil {
 		select {

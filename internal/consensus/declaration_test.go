@@ -15,9 +15,10 @@ import (
 func (c *testCluster) waitForMissing(waiters []int, missing ...string) {
 	c.t.Helper()
 	for _, index := range waiters {
-		testsupport.WaitUntil(c.t, testTimeout, c.peers[index].Name+" waits for "+strings.Join(missing, " and "), func() bool {
-			return slices.Equal(c.getProcess(index).GetState().Wait.MissingMembers, missing)
-		})
+		testsupport.WaitUntil(c.t, testTimeout, c.peers[index].Name+" waits for "+strings.Join(missing, " and "),
+			func() bool {
+				return slices.Equal(c.getProcess(index).GetState().Wait.MissingMembers, missing)
+			})
 	}
 }
 
@@ -137,7 +138,8 @@ func TestDeclarationIsRefused(t *testing.T) {
 	c.waitForMissing(waiters, "n4", "n5")
 	requireRefusal := func(members, expected string) {
 		t.Helper()
-		err := c.getProcess(0).DeclareDestroyed(t.Context(), Declaration{Members: strings.Fields(members), UnixMicroseconds: 1})
+		err := c.getProcess(0).DeclareDestroyed(t.Context(),
+			Declaration{Members: strings.Fields(members), UnixMicroseconds: 1})
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the declaration of %q returned %v, expected %q", members, err, expected)
 		}
@@ -154,15 +156,17 @@ func TestDeclarationIsRefused(t *testing.T) {
 	requireRefusal("n2", "answers")
 }
 
-// The only holder of the floor fails after the poll.
-func TestDeclarationLowersTheFloor(t *testing.T) {
+// The only holder of the lower bound fails after the poll.
+func TestDeclarationLowersTheLowerBound(t *testing.T) {
 	c := newRecordingCluster(t, 3)
 	c.extendLog(2, c.writeAndStop()+5)
 	// Its first log write never ends, so it is never elected.
 	c.nodes[2].isDiskStalled.Store(true)
 	c.startNodes(0, 1, 2)
 	for index := range 2 {
-		testsupport.WaitUntil(t, testTimeout, "the node has joined", func() bool { return len(c.getProcess(index).transport.getLinks()) > 0 })
+		testsupport.WaitUntil(t, testTimeout, "the node has joined", func() bool {
+			return len(c.getProcess(index).transport.getLinks()) > 0
+		})
 	}
 	c.stop(2)
 	c.declareDestroyed([]int{0, 1}, "n3")

@@ -8,43 +8,46 @@ import (
 )
 
 const (
-	// A peer is suspected after silenceFactor times its longest recent silence, but within these bounds.
+	// A peer is suspected after idleTimeFactor times its longest recent idle time, but within these bounds.
 	minTimeoutTicks = electionTicks
 	maxTimeoutTicks = int32(time.Second / tickInterval)
-	silenceFactor   = 4
-	// A silence is forgotten at one tick in every silenceDecayTicks: one that causes the longest timeout lasts 10 s or more.
-	silenceDecayTicks = 60
+	idleTimeFactor  = 4
+	// An idle time is forgotten at one tick in every idleTimeDecayTicks: one that causes the longest timeout lasts 10 s
+	// or more.
+	idleTimeDecayTicks = 60
 )
 
-// failureDetector tells a dead peer from a slow one. It counts the loop's ticks, not time, so a pause of this process is no silence.
+// failureDetector tells a dead peer from a slow one. It counts the loop's ticks, not time, so a pause of this process
+// is not idle time.
 type failureDetector struct {
-	// silentTicks have passed since the peer's last message or keepalive, and loopSilentTicks since its last message.
-	silentTicks, loopSilentTicks int32
-	// longestSilence is the longest recent loopSilentTicks that the peer outlived, in units of 1/silenceDecayTicks of a tick.
-	longestSilence int32
+	// idleTicks have passed since the peer's last message or keepalive, and loopIdleTicks since its last message.
+	idleTicks, loopIdleTicks int32
+	// longestIdleTime is the longest recent loopIdleTicks that the peer outlived, in units of 1/idleTimeDecayTicks of a
+	// tick.
+	longestIdleTime int32
 }
 
 func (d *failureDetector) recordMessage() {
 	d.recordKeepalive()
-	d.loopSilentTicks = 0
+	d.loopIdleTicks = 0
 }
 
 func (d *failureDetector) recordKeepalive() {
-	d.longestSilence = max(d.longestSilence, d.loopSilentTicks*silenceDecayTicks)
-	d.silentTicks = 0
+	d.longestIdleTime = max(d.longestIdleTime, d.loopIdleTicks*idleTimeDecayTicks)
+	d.idleTicks = 0
 }
 
 func (d *failureDetector) tick() {
-	d.silentTicks = min(d.silentTicks+1, maxTimeoutTicks+1)
-	d.loopSilentTicks = min(d.loopSilentTicks+1, maxTimeoutTicks/2)
-	d.longestSilence = max(d.longestSilence-1, 0)
+	d.idleTicks = min(d.idleTicks+1, maxTimeoutTicks+1)
+	d.loopIdleTicks = min(d.loopIdleTicks+1, maxTimeoutTicks/2)
+	d.longestIdleTime = max(d.longestIdleTime-1, 0)
 }
 
 func (d *failureDetector) getTimeoutTicks() int32 {
-	return min(max(silenceFactor*d.longestSilence/silenceDecayTicks, minTimeoutTicks), maxTimeoutTicks)
+	return min(max(idleTimeFactor*d.longestIdleTime/idleTimeDecayTicks, minTimeoutTicks), maxTimeoutTicks)
 }
 
-func (d *failureDetector) isSuspected() bool { return d.silentTicks > d.getTimeoutTicks() }
+func (d *failureDetector) isSuspected() bool { return d.idleTicks > d.getTimeoutTicks() }
 
 // liveness holds the detectors that replace Raft's fixed timeouts while there is a leader.
 type liveness struct {
@@ -60,14 +63,15 @@ func (v *liveness) observe(leader nodeID, term uint64) {
 	if leader == 0 || leader == v.leader && term == v.term {
 		return
 	}
-	inherited := failureDetector{longestSilence: v.detectors[v.leader].longestSilence}
+	inherited := failureDetector{longestIdleTime: v.detectors[v.leader].longestIdleTime}
 	for id := range v.detectors {
 		v.detectors[id] = inherited
 	}
 	v.leader, v.term = leader, term
 }
 
-// recordMessage counts only what a leader and its followers send each other, so a leader that has stepped down falls silent.
+// recordMessage counts only what a leader and its followers send each other, so a leader that has stepped down becomes
+// unresponsive.
 func (v *liveness) recordMessage(message *raftpb.Message) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp:

@@ -15,7 +15,8 @@ import (
 func (m *model) tickAll(tickCount int32, nodes, connected []*modelNode) {
 	for range tickCount {
 		for _, node := range nodes {
-			if node.replica.tick(true); node.isLeader() {
+			node.replica.tick(true)
+			if node.isLeader() {
 				node.replica.stepLocal(raftpb.MsgBeat)
 			}
 			m.flush(node)
@@ -32,10 +33,11 @@ func newModelWithLeader(seed uint64) (m *model, leader *modelNode, followers []*
 	return m, leader, m.pickGroup(leader, len(m.nodes))[1:]
 }
 
-// delayLeader holds the leader's traffic for silences that double up to 720 ms, as a growing backlog or TCP's backoff does.
+// delayLeader holds the leader's traffic for idle times that double up to 720 ms, as a growing backlog or TCP's backoff
+// does.
 func (m *model) delayLeader(followers []*modelNode) {
-	for _, silentTicks := range []int32{6, 12, 24, 48, 48} {
-		m.tickAll(silentTicks, m.nodes, followers)
+	for _, idleTicks := range []int32{6, 12, 24, 48, 48} {
+		m.tickAll(idleTicks, m.nodes, followers)
 		m.runUntilIdle(m.nodes...)
 	}
 }
@@ -48,7 +50,8 @@ func TestSlowLeaderStaysInOffice(t *testing.T) {
 		m.delayLeader(followers)
 		for _, node := range m.nodes {
 			if status := node.replica.raft.BasicStatus(); status.GetTerm() != term || nodeID(status.Lead) != leader.id {
-				t.Fatalf("seed %d: node %d follows %d in term %d, expected %d in term %d", seed, node.id, status.Lead, status.GetTerm(), leader.id, term)
+				t.Fatalf("seed %d: node %d follows %d in term %d, expected %d in term %d", seed, node.id, status.Lead,
+					status.GetTerm(), leader.id, term)
 			}
 		}
 	}
@@ -69,13 +72,16 @@ func TestCutOffLeaderIsReplacedAndStepsDownAtTheTimeout(t *testing.T) {
 			m.delayLeader(followers)
 		}
 		m.tickAll(testCase.healthyTicks, m.nodes, m.nodes)
-		if m.tickAll(testCase.timeoutTicks, m.nodes, followers); !leader.isLeader() || slices.ContainsFunc(followers, (*modelNode).isLeader) {
+		m.tickAll(testCase.timeoutTicks, m.nodes, followers)
+		if !leader.isLeader() || slices.ContainsFunc(followers, (*modelNode).isLeader) {
 			t.Errorf("%s: the leader changed within %d ticks", name, testCase.timeoutTicks)
 		}
-		if m.tickAll(1, m.nodes, followers); leader.isLeader() {
+		m.tickAll(1, m.nodes, followers)
+		if leader.isLeader() {
 			t.Errorf("%s: the leader did not step down after %d ticks", name, testCase.timeoutTicks+1)
 		}
-		if m.tickAll(2, m.nodes, followers); !slices.ContainsFunc(followers, (*modelNode).isLeader) {
+		m.tickAll(2, m.nodes, followers)
+		if !slices.ContainsFunc(followers, (*modelNode).isLeader) {
 			t.Errorf("%s: no successor was elected after %d ticks", name, testCase.timeoutTicks+3)
 		}
 	}
@@ -93,7 +99,8 @@ func TestLeaderThatHearsNoFollowerIsReplaced(t *testing.T) {
 		}
 		m.network = nil
 	}
-	if status := leader.replica.raft.BasicStatus(); status.RaftState == raft.StateLeader || !slices.ContainsFunc(followers, (*modelNode).isLeader) {
+	if status := leader.replica.raft.BasicStatus(); status.RaftState == raft.StateLeader ||
+		!slices.ContainsFunc(followers, (*modelNode).isLeader) {
 		t.Fatalf("the node that received nothing is in %v, and no other leads", status.RaftState)
 	}
 }

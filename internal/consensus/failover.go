@@ -11,7 +11,8 @@ import (
 // A candidate repeats its request in every tick.
 const supportTicks = 4
 
-// failover is an election that starts without a random timeout, because the leader's process is gone or it is suspected.
+// failover is an election that starts without a random timeout, because the leader's process is gone or it is
+// suspected.
 //
 // A peer that still hears the leader ignores a pre-vote, so a minority that is wrong deposes nobody. All followers
 // find out at about the same moment, so each supports one candidate at a time, itself included. Two candidates then
@@ -45,7 +46,8 @@ func (r *replica) tickFailover() {
 		r.failover = failover{}
 		return
 	}
-	if r.failover.tickCount++; r.failover.tickCount >= r.failover.supportEnd {
+	r.failover.tickCount++
+	if r.failover.tickCount >= r.failover.supportEnd {
 		r.failover.supported = 0
 	}
 	r.campaignIfDue()
@@ -89,7 +91,8 @@ func (r *replica) admitInFailover(message *raftpb.Message) bool {
 	}
 	lastIndex, _ := r.storage.LastIndex() // MemoryStorage never fails here
 	lastTerm, _ := r.storage.Term(lastIndex)
-	own, theirs := entryID{Term: lastTerm, Index: lastIndex}, entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
+	own, theirs := entryID{Term: lastTerm, Index: lastIndex},
+		entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
 	candidate := nodeID(message.GetFrom())
 	switch supported := r.failover.supported; {
 	case theirs.isBefore(own) || message.GetTerm() <= r.failover.term:

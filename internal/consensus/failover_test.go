@@ -25,7 +25,8 @@ func drawMilliseconds(random *rand.Rand, limit time.Duration) time.Duration {
 	return time.Duration(random.Int64N(limit.Milliseconds()+1)) * time.Millisecond
 }
 
-// run returns after duration, or once a running node leads a term above term. Only the leader's Raft ticks, so no election timeout fires.
+// run returns after duration, or once a running node leads a term above term. Only the leader's Raft ticks, so no
+// election timeout fires.
 func (s *failoverSimulation) run(duration time.Duration, term uint64) {
 	delays, phases, due := map[[2]nodeID]time.Duration{}, map[nodeID]time.Duration{}, map[time.Duration][]modelMessage{}
 	for _, from := range s.nodes {
@@ -45,7 +46,8 @@ func (s *failoverSimulation) run(duration time.Duration, term uint64) {
 				node.replica.startFailover()
 			}
 			if (now+phases[node.id])%tickInterval == 0 {
-				if node.replica.tickFailover(); node.isLeader() {
+				node.replica.tickFailover()
+				if node.isLeader() {
 					node.replica.raft.Tick()
 				}
 			}
@@ -62,7 +64,9 @@ func (s *failoverSimulation) run(duration time.Duration, term uint64) {
 
 // newFailoverSimulation elects a leader, whose last entries reach only some of the followers.
 func newFailoverSimulation(seed uint64) (s *failoverSimulation, leader *modelNode) {
-	s = &failoverSimulation{model: newModel(3+2*int(seed%2), seed, ruleNone), detectionTimes: map[*modelNode]time.Duration{}}
+	s = &failoverSimulation{
+		model: newModel(3+2*int(seed%2), seed, ruleNone), detectionTimes: map[*modelNode]time.Duration{},
+	}
 	s.heal()
 	leader = s.nodes[slices.IndexFunc(s.nodes, (*modelNode).isLeader)]
 	for range s.random.IntN(3) {
@@ -88,7 +92,8 @@ func TestFailoverElectsInTheNextTermBeforeTheElectionTimeout(t *testing.T) {
 		if s.leaders[term+1] == 0 {
 			var states []string
 			for _, node := range s.running {
-				states = append(states, fmt.Sprintf("%d: %v at %v", node.id, node.replica.raft.BasicStatus().RaftState, node.storage.last))
+				states = append(states,
+					fmt.Sprintf("%d: %v at %v", node.id, node.replica.raft.BasicStatus().RaftState, node.storage.last))
 			}
 			t.Errorf("seed %d: term %d has no leader; %q", seed, term+1, states)
 		}
@@ -107,7 +112,8 @@ func TestFailoverOfAMinorityKeepsTheLeader(t *testing.T) {
 		s.run(electionTicks*tickInterval, term)
 		for _, node := range s.nodes {
 			if status := node.replica.raft.BasicStatus(); status.GetTerm() != term || nodeID(status.Lead) != leader.id {
-				t.Fatalf("seed %d: node %d follows %d in term %d, expected %d in term %d", seed, node.id, status.Lead, status.GetTerm(), leader.id, term)
+				t.Fatalf("seed %d: node %d follows %d in term %d, expected %d in term %d", seed, node.id, status.Lead,
+					status.GetTerm(), leader.id, term)
 			}
 		}
 	}

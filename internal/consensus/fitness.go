@@ -6,8 +6,9 @@ import (
 	"github.com/zorvanne/cutover/internal/network/socket"
 )
 
-// SetDelay reports how much this node delays its clients' work, and how much its machine delays Raft's. The members share the first
-// value as State.SharedSlowness. A leader hands over if the second is far above the median of the first.
+// SetDelay reports how much this node delays its clients' work, and how much its machine delays Raft's. The members
+// share the first value as State.SharedSlowness. A leader hands over if the second is far above the median of the
+// first.
 func (n *Node) SetDelay(delay, machineDelay time.Duration) {
 	n.delay.Store(int64(delay))
 	n.machineDelay.Store(int64(machineDelay))
@@ -19,17 +20,26 @@ func (l *loop) tickProgress() {
 	for key, link := range node.transport.getLinks() {
 		if hasTimedOut := link.tick(); key.purpose == purposeData {
 			control, record := node.transport.getLink(key.peer, purposeControl), table.getRecord(key.peer)
-			record.recordDelivery(link.getDelivery(), control.getDelivery().IdleTime)
-			// A proxy acknowledges bytes that it may never deliver. In an overload the peer may just be late in writing them.
+			if !control.isHeard() {
+				record.announcedBytes = 0
+			}
+			record.recordDelivery(link.getDelivery(), link.getArrival(record.announcedBytes),
+				control.getDelivery().IdleTime)
+			// A proxy acknowledges bytes that it may never deliver. In an overload the peer may just be late in writing
+			// them.
 			if hasTimedOut && control.isHeard() && time.Duration(node.sharedSlowness.Load()) < outlierMargin {
 				record.lateness = heldLinkLateness
 			}
-			if record.isConnected = control.isConnected(); !record.isConnected {
+			record.isConnected = control.isConnected()
+			if !record.isConnected {
 				record.report = progressReport{}
 			}
 		}
 	}
-	own := ownProgress{leader: l.replica.liveness.leader, appliedIndex: node.reads.appliedIndex.Load(), delay: time.Duration(node.delay.Load())}
+	own := ownProgress{
+		leader: l.replica.liveness.leader, appliedIndex: node.reads.appliedIndex.Load(),
+		delay: time.Duration(node.delay.Load()),
+	}
 	own.isDiskStalled = node.GetLogWriteAge() > diskStallTimeout
 	l.replica.isDiskSlow = max(node.GetLogWriteAge(), time.Duration(node.logWriteDuration.Load())) >= slowThreshold
 	isBehind := l.replica.isBehind || node.recovery.isActive() || node.lacksCommittedEntries() || l.snapshots.isFetching
@@ -45,7 +55,8 @@ func (l *loop) tickProgress() {
 		l.replica.startFailover()
 	}
 	if node.isDegraded.Swap(table.isDegraded) != table.isDegraded && table.isDegraded {
-		node.logger.Warn("not serving, because data between this node and its peers is late; check its network and its MTU")
+		node.logger.Warn(
+			"not serving, because data between this node and its peers is late; check its network and its MTU")
 		// The backlog would delay what tells the clients to leave.
 		for key, link := range node.transport.getLinks() {
 			if c := link.current.Load(); c != nil && key.purpose == purposeData {

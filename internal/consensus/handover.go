@@ -52,12 +52,14 @@ func (l *loop) transferLeadership(successor nodeID) nodeID {
 		return 0
 	}
 	if successor == 0 {
-		// Among followers that held the entries committed a tick ago, one that can lead comes first, and then the lowest delay.
+		// Among followers that held the entries committed a tick ago, one that can lead comes first, and then the
+		// lowest delay.
 		var best *peerProgress
 		var bestMatch uint64
 		l.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			record, match := l.progress.records[nodeID(id)], min(progress.Match, max(l.throttle.getRecentIndex(), 1))
-			if record != nil && record.isConnected && !progress.IsLearner && (match > bestMatch || match == bestMatch && best != nil && record.isBetterSuccessor(best)) {
+			if record != nil && record.isConnected && !progress.IsLearner &&
+				(match > bestMatch || match == bestMatch && best != nil && record.isBetterSuccessor(best)) {
 				successor, best, bestMatch = nodeID(id), record, match
 			}
 		})
@@ -81,7 +83,8 @@ func (l *loop) resignIfUnfit(now time.Time) {
 	} else if l.transferLeadership(0) == 0 {
 		return
 	}
-	l.node.logger.Warn("giving up leadership", "links_late", l.progress.isDegraded, "disk_stalled", l.progress.own.isDiskStalled,
+	l.node.logger.Warn("giving up leadership", "links_late", l.progress.isDegraded, "disk_stalled",
+		l.progress.own.isDiskStalled,
 		"fetching_checkpoint", isFetching, "lagging", l.node.isLagging(), "delay", time.Duration(l.node.delay.Load()))
 	if isUnfit {
 		l.progress.recordResignation()

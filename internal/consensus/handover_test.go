@@ -18,7 +18,8 @@ func TestLeadershipIsTransferredOnRequest(t *testing.T) {
 		// An attempt ends after one election timeout, which a busy machine can exceed.
 		testsupport.WaitUntil(t, testTimeout, "the successor leads", func() bool {
 			leader := c.waitForLeader()
-			if successor = ""; isNamed {
+			successor = ""
+			if isNamed {
 				successor = c.peers[(leader+1)%3].Name
 			}
 			return c.getProcess(leader).TransferLeadership(t.Context(), successor) == nil &&

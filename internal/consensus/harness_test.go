@@ -187,8 +187,8 @@ type testCluster struct {
 
 	// recordsRestarts sets Config.NewRestartCommand.
 	recordsRestarts bool
-	// firstProvenIndex is the argument of its first call.
-	firstProvenIndex atomic.Pointer[uint64]
+	// firstVerifiedIndex is the argument of its first call.
+	firstVerifiedIndex atomic.Pointer[uint64]
 	// lastRestartTime is Restart.Time in the last call.
 	lastRestartTime atomic.Pointer[time.Time]
 	// hasRestartFromCopies is set by a call with Restart.IsFromCopies, and acceptsCopies is Config.AcceptsCopies.
@@ -203,6 +203,7 @@ type testCluster struct {
 }
 
 func newTestCluster(t testing.TB, format codec.Format, size int) *testCluster {
+	testsupport.SkipIfShort(t)
 	c := &testCluster{t: t, name: "test", format: format, tuning: defaultTuning}
 	root := t.TempDir()
 	for index := range size {
@@ -337,7 +338,8 @@ func (c *testCluster) start(index int) *testProcess {
 	}
 	config := Config{
 		Cluster: c.name, Node: c.peers[index].Name, Peers: c.peers, Listener: borrowedListener{node.listener},
-		Dial: c.newDialer(node), Disk: store, Machine: process.machine, InitialCommand: node.initialCommand, Logger: logger, tuning: &nodeTuning,
+		Dial: c.newDialer(node), Disk: store, Machine: process.machine, InitialCommand: node.initialCommand,
+		Logger: logger, tuning: &nodeTuning,
 		AcceptsCopies: c.acceptsCopies,
 	}
 	if node.configured != nil {
@@ -345,7 +347,7 @@ func (c *testCluster) start(index int) *testProcess {
 	}
 	if c.recordsRestarts {
 		config.NewRestartCommand = func(restart Restart) []byte {
-			c.firstProvenIndex.CompareAndSwap(nil, &restart.ProvenIndex)
+			c.firstVerifiedIndex.CompareAndSwap(nil, &restart.VerifiedIndex)
 			c.lastRestartTime.Store(&restart.Time)
 			c.hasRestartFromCopies.CompareAndSwap(false, restart.IsFromCopies)
 			return binary.BigEndian.AppendUint64(nil, restartIDBit|c.lastID.Add(1))
@@ -380,7 +382,8 @@ func (c *testCluster) startAll() {
 func (c *testCluster) stop(index int) {
 	if process := c.nodes[index].process.Swap(nil); process != nil {
 		process.cancel()
-		if <-process.done; process.err != nil {
+		<-process.done
+		if process.err != nil {
 			c.t.Errorf("node %s failed: %v", c.peers[index].Name, process.err)
 		}
 	}
@@ -413,7 +416,9 @@ func (c *testCluster) getProcess(index int) *testProcess { return c.nodes[index]
 
 func (c *testCluster) waitForRecovery(index int) {
 	c.t.Helper()
-	testsupport.WaitUntil(c.t, testTimeout, c.peers[index].Name+" has recovered", func() bool { return !c.getProcess(index).GetState().Recovering })
+	testsupport.WaitUntil(c.t, testTimeout, c.peers[index].Name+" has recovered", func() bool {
+		return !c.getProcess(index).GetState().Recovering
+	})
 }
 
 // waitForLeader returns the index of a leader that is not among excluded.
@@ -421,7 +426,8 @@ func (c *testCluster) waitForLeader(excluded ...int) (leader int) {
 	c.t.Helper()
 	testsupport.WaitUntil(c.t, testTimeout, "a leader is elected", func() bool {
 		for leader = range c.nodes {
-			if process := c.getProcess(leader); process != nil && process.GetState().IsLeader && !slices.Contains(excluded, leader) {
+			if process := c.getProcess(leader); process != nil && process.GetState().IsLeader &&
+				!slices.Contains(excluded, leader) {
 				return true
 			}
 		}
@@ -470,7 +476,8 @@ func (c *testCluster) write(index, count int) (id uint64) {
 	return id
 }
 
-// writeCommand proposes a new command of size bytes every retryInterval, until that node has applied one. It returns its id.
+// writeCommand proposes a new command of size bytes every retryInterval, until that node has applied one. It returns
+// its id.
 func (c *testCluster) writeCommand(index, size int, retryInterval time.Duration) uint64 {
 	c.t.Helper()
 	var ids []uint64
@@ -496,7 +503,8 @@ func runOnStableCluster(t *testing.T, attempt func() bool) {
 			return
 		}
 		stalled := stalls.SumStalls(start, time.Now())
-		t.Logf("a node logged a second election, a lost connection or dropped proposals; the machine stalled for %v", stalled)
+		t.Logf("a node logged a second election, a lost connection or dropped proposals; the machine stalled for %v",
+			stalled)
 		if stalled == 0 {
 			t.FailNow()
 		}
@@ -510,7 +518,8 @@ func (c *testCluster) waitForProposal(process *testProcess, id uint64) bool {
 	c.t.Helper()
 	mayHaveLostCommands := func(node *testNode) bool {
 		log := node.log.String()
-		return strings.Count(log, "leader elected") > 1 || strings.Contains(log, "dropped proposals") || strings.Contains(log, "lost the connection")
+		return strings.Count(log, "leader elected") > 1 || strings.Contains(log, "dropped proposals") ||
+			strings.Contains(log, "lost the connection")
 	}
 	testsupport.WaitUntil(c.t, testTimeout, fmt.Sprintf("command %d is applied", id), func() bool {
 		return process.machine.hasApplied(id) || slices.ContainsFunc(c.nodes, mayHaveLostCommands)
@@ -566,7 +575,9 @@ func (c *testCluster) checkRead(ctx context.Context, index int) {
 func (c *testCluster) waitForWrites(count int) {
 	c.t.Helper()
 	expected := len(c.getAcknowledged()) + count
-	testsupport.WaitUntil(c.t, testTimeout, "the load makes progress", func() bool { return len(c.getAcknowledged()) >= expected })
+	testsupport.WaitUntil(c.t, testTimeout, "the load makes progress", func() bool {
+		return len(c.getAcknowledged()) >= expected
+	})
 }
 
 // verify checks that every running node holds every acknowledged command, once and in the same order.

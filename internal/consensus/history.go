@@ -8,11 +8,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// maxFreshStartCount bounds checkpoint.freshStarts, which has two elements for each fresh term.
-const maxFreshStartCount = 2 * 1024
+// maxClockTermStartCount bounds checkpoint.clockTermStarts, which has two elements for each clock-derived term.
+const maxClockTermStartCount = 2 * 1024
 
-var errAbandonedHistory = errors.New("this node has applied entries that its cluster has lost, most likely in a restore from a backup; " +
-	"its data directory may hold the only copy of those writes, so keep a copy, and start the node with an empty one")
+var errAbandonedHistory = errors.New(
+	"this node has applied entries that its cluster has lost, most likely in a restore from a backup; " +
+		"its data directory may hold the only copy of those writes, so keep a copy, and start the node with an " +
+		"empty one")
 
 // isHistoryAbandoned reports whether the current leader's log, which has the entry theirs, lacks the entry applied.
 // That log reaches lastTerm. Terms never decrease along a log.
@@ -31,7 +33,8 @@ func findAbandoningEntry(received *envelope, appliedIndex, currentTerm uint64) (
 	switch {
 	case received.ReadReply != 0:
 		return entryID{Term: received.ReadTerm, Index: received.ReadIndex}, received.ReadTerm
-	case message == nil || message.Term < currentTerm || message.Type != raftpb.MsgApp && message.Type != raftpb.MsgSnap:
+	case message == nil || message.Term < currentTerm ||
+		message.Type != raftpb.MsgApp && message.Type != raftpb.MsgSnap:
 		return entryID{}, 0
 	case message.Index >= appliedIndex || len(message.Entries) == 0:
 		return entryID{Term: message.LogTerm, Index: message.Index}, message.Term
@@ -40,7 +43,8 @@ func findAbandoningEntry(received *envelope, appliedIndex, currentTerm uint64) (
 	return entryID{Term: message.Entries[count-1].Term, Index: message.Index + count}, message.Term
 }
 
-// checkHistory returns errAbandonedHistory if the envelope or the checkpoint of received contradicts an entry that this node has committed.
+// checkHistory returns errAbandonedHistory if the envelope or the checkpoint of received contradicts an entry that this
+// node has committed.
 func (l *loop) checkHistory(received event) error {
 	appliedIndex := l.node.getHighestCommitIndex()
 	if received.envelope != nil {
@@ -49,7 +53,7 @@ func (l *loop) checkHistory(received event) error {
 		return l.checkEntry(appliedIndex, theirs, leaderTerm)
 	}
 	if received.fetched != nil && received.fetched.checkpoint != nil {
-		for _, theirs := range received.fetched.checkpoint.freshStarts {
+		for _, theirs := range received.fetched.checkpoint.clockTermStarts {
 			if err := l.checkEntry(appliedIndex, theirs, received.fetched.checkpoint.id.Term); err != nil {
 				return err
 			}
@@ -62,7 +66,8 @@ func (l *loop) checkEntry(appliedIndex uint64, theirs entryID, lastTerm uint64) 
 	if theirs.Term == 0 {
 		return nil
 	}
-	if term, err := l.node.storage.Term(appliedIndex); err == nil && isHistoryAbandoned(entryID{Term: term, Index: appliedIndex}, theirs, lastTerm) {
+	if term, err := l.node.storage.Term(appliedIndex); err == nil &&
+		isHistoryAbandoned(entryID{Term: term, Index: appliedIndex}, theirs, lastTerm) {
 		return fmt.Errorf("%w: it applied index %d in term %d, but the leader has index %d in term %d",
 			errAbandonedHistory, appliedIndex, term, theirs.Index, theirs.Term)
 	}
@@ -88,10 +93,11 @@ func (n *Node) getStateToWrite(changed *raftpb.HardState) *raftpb.HardState {
 	return state
 }
 
-// appendFreshStart returns checkpoint.freshStarts after the entry next, which follows previous. It does not modify starts.
-func appendFreshStart(starts []entryID, previous, next entryID) []entryID {
-	if !isFreshStep(previous.Term, next.Term) {
+// appendClockTermStart returns checkpoint.clockTermStarts after the entry next, which follows previous. It does not
+// modify starts.
+func appendClockTermStart(starts []entryID, previous, next entryID) []entryID {
+	if !isClockStep(previous.Term, next.Term) {
 		return starts
 	}
-	return append(slices.Clip(starts[max(len(starts)+2-maxFreshStartCount, 0):]), previous, next)
+	return append(slices.Clip(starts[max(len(starts)+2-maxClockTermStartCount, 0):]), previous, next)
 }

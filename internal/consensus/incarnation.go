@@ -16,11 +16,12 @@ var errSuperseded = errors.New("another process has started under this node's na
 // incarnation orders the processes of one node. It is the start time, unless peers know a higher one.
 type incarnation uint64
 
-// incarnationTable keeps two processes with one name from both taking part, as when a machine is replaced while it still runs.
+// incarnationTable keeps two processes with one name from both taking part, as when a machine is replaced while it
+// still runs.
 //
 // Every frame between peers carries the sender's table. A starting process gives its incarnation to the peers that it
-// polls, which intersect every quorum. So the message that makes a candidate or a leader start a new generation (see stamp)
-// also makes it ignore the older process, or stop if it is that process.
+// polls, which intersect every quorum. So the message that makes a candidate or a leader start a new generation (see
+// peerHeader) also makes it ignore the older process, or stop if it is that process.
 type incarnationTable struct {
 	// superseded is signalled when rival rises.
 	superseded chan struct{}
@@ -76,9 +77,12 @@ func (t *incarnationTable) admit(peer nodeID, received []incarnation) bool {
 	return received[peer-1] == t.highest[peer-1] && !t.isSupersededLocked()
 }
 
-// admitHandshake is admit for a peer that may belong to another cluster with the same names, whose table says nothing about this one.
-// A peer of another instance changes nothing, and is refused by its instance. If either end has none yet, only the two ends' elements count.
-func (t *incarnationTable) admitHandshake(peer nodeID, received []incarnation, ownInstance, peerInstance instanceID) bool {
+// admitHandshake is admit for a peer that may belong to another cluster with the same names, whose table says nothing
+// about this one. A peer of another instance changes nothing, and is refused by its instance. If either end has none
+// yet, only the two ends' elements count.
+func (t *incarnationTable) admitHandshake(
+	peer nodeID, received []incarnation, ownInstance, peerInstance instanceID,
+) bool {
 	if ownInstance != 0 && peerInstance != 0 {
 		return ownInstance != peerInstance || t.admit(peer, received)
 	}

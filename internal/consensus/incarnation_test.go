@@ -82,9 +82,11 @@ func TestPeerOfAnotherInstanceSupersedesNoProcess(t *testing.T) {
 	acceptor, later := c.getProcess(1), incarnation(time.Now().UnixNano())
 	expected := acceptor.incarnations.list()
 	for _, kind := range []purpose{purposePoll, purposeControl} {
-		acceptor.transport.decideWelcome(hello{
-			Cluster: c.name, Members: acceptor.getMembers().getNames(), From: 1, To: 2, Purpose: kind, Boot: 1, Version: version.Current,
-			Instance: acceptor.reporter.getReport().Identity.Instance + 1, Incarnations: []incarnation{later, later, later},
+		acceptor.transport.decideHandshakeResponse(hello{
+			Cluster: c.name, Members: acceptor.getMembers().getNames(), From: 1, To: 2, Purpose: kind, Boot: 1,
+			Version:      version.Current,
+			Instance:     acceptor.reporter.getReport().Identity.Instance + 1,
+			Incarnations: []incarnation{later, later, later},
 		})
 	}
 	if actual := acceptor.incarnations.list(); slices.Contains(actual, later) {
@@ -134,13 +136,15 @@ func TestEmptyNodeOfAnotherClusterSupersedesNoProcess(t *testing.T) {
 	decision, err := misdirected.waitForDecision(ctx)
 	testsupport.RequireNoError(t, err)
 
-	if instance := foreign.getProcess(2).reporter.getReport().Identity.Instance; decision.identity.Instance != instance {
+	if instance := foreign.getProcess(2).reporter.getReport().Identity.Instance; decision.identity.Instance !=
+		instance {
 		t.Errorf("the node joins instance %d, expected %d", decision.identity.Instance, instance)
 	}
 	if actual := c.getProcess(1).incarnations.list(); actual[0] != expected[0] {
 		t.Errorf("the incarnation of its namesake is %d, expected %d", actual[0], expected[0])
 	}
-	if own := misdirected.incarnations.list(); own[1] == expected[1] || foreign.getProcess(2).incarnations.list()[0] != own[0] {
+	if own := misdirected.incarnations.list(); own[1] == expected[1] ||
+		foreign.getProcess(2).incarnations.list()[0] != own[0] {
 		t.Errorf("the node has the incarnations %v, expected that it exchanges them with its own cluster only", own)
 	}
 }

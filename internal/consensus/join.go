@@ -42,8 +42,8 @@ func (n *Node) joinCluster(ctx context.Context) (joinDecision, error) {
 		decision.identity.Instance = instanceID(generateID())
 		n.logger.Info("creating the cluster", "instance", decision.identity.Instance)
 	}
-	n.reporter.canVouch.Store(decision.isCreation)
-	if decision.isUnproven {
+	n.reporter.canVerify.Store(decision.isCreation)
+	if decision.isUnverified {
 		n.recovery.beginRestart()
 	}
 	n.reporter.addDeclarations(decision.declarations)
@@ -119,7 +119,8 @@ func (n *Node) updateIdentity(value identity) error {
 	if value == n.savedIdentity && slices.Equal(declarations, n.savedDeclarations) {
 		return nil
 	}
-	if err := saveIdentity(n.disk, identityRecord{Identity: value, Group: n.group, Declarations: declarations}); err != nil {
+	if err := saveIdentity(n.disk,
+		identityRecord{Identity: value, Group: n.group, Declarations: declarations}); err != nil {
 		return err
 	}
 	n.savedIdentity, n.savedDeclarations = value, declarations
@@ -159,9 +160,10 @@ func (s *recoveryState) isRestartPending() bool {
 
 func (s *recoveryState) isActive() bool { return s.finishedCount.Load() != s.begunCount.Load() }
 
-// runRecovery clears State.Recovering whenever the state machine has caught up, from when the log has reached the floor.
-func (n *Node) runRecovery(ctx context.Context, floorReached <-chan struct{}) error {
-	if err := n.waitForFloor(ctx, floorReached); err != nil {
+// runRecovery clears State.Recovering whenever the state machine has caught up, from when the log has reached the lower
+// bound.
+func (n *Node) runRecovery(ctx context.Context, lowerBoundReached <-chan struct{}) error {
+	if err := n.waitForLowerBound(ctx, lowerBoundReached); err != nil {
 		return err
 	}
 	complete := n.reporter.getReport().Identity
@@ -184,8 +186,8 @@ func (n *Node) runRecovery(ctx context.Context, floorReached <-chan struct{}) er
 		if err := n.updateIdentity(complete); err != nil {
 			return err
 		}
-		n.inbox.push(event{isProven: true})
-		n.reporter.canVouch.Store(true)
+		n.inbox.push(event{isVerified: true})
+		n.reporter.canVerify.Store(true)
 		n.recovery.finishedCount.Store(begunCount)
 		wakeup.SendSignal(n.recovery.finished)
 		if n.onRecovered != nil {

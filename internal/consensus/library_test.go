@@ -39,8 +39,10 @@ func TestRaftForgetsTheProgressOfAVoterThatIsAddedAgain(t *testing.T) {
 		t.Errorf("the voters are %v, expected the members", voters)
 	}
 	// The quorum never shrank to the leader, whose own log has an uncommitted entry.
-	if after := leader.replica.raft.BasicStatus(); !leader.isLeader() || after.GetCommit() != before.GetCommit() || leader.storage.last != last {
-		t.Errorf("the status went from %v to %v, and the log from %v to %v, expected no change", before, after, last, leader.storage.last)
+	if after := leader.replica.raft.BasicStatus(); !leader.isLeader() || after.GetCommit() != before.GetCommit() ||
+		leader.storage.last != last {
+		t.Errorf("the status went from %v to %v, and the log from %v to %v, expected no change", before, after, last,
+			leader.storage.last)
 	}
 }
 
@@ -60,9 +62,10 @@ func TestRaftAcceptsItsClocksMessagesFromTheAppendThread(t *testing.T) {
 
 func TestRaftCampaignsWithoutAPreVoteInTheTermAfterMsgTimeoutNow(t *testing.T) {
 	m, leader := newLedModel()
-	leader.replica.campaignInFreshTerm()
-	expected := leader.replica.restart.freshTerm
-	if status := leader.replica.raft.BasicStatus(); status.RaftState != raft.StateCandidate || status.GetTerm() != expected {
+	leader.replica.campaignInClockTerm()
+	expected := leader.replica.restart.clockTerm
+	if status := leader.replica.raft.BasicStatus(); status.RaftState != raft.StateCandidate ||
+		status.GetTerm() != expected {
 		t.Fatalf("the status is %v, expected a candidate in term %d", status, expected)
 	}
 	// The followers vote although they have just heard from a leader.
@@ -79,12 +82,13 @@ func TestRaftReadsACandidatesLogFromStorage(t *testing.T) {
 	m.completeWrites(leader, 1)
 	m.network = nil
 	dropped := leader.storage.last
-	leader.replica.campaignInFreshTerm()
+	leader.replica.campaignInClockTerm()
 	m.flush(leader)
 	m.runUntilIdle(m.nodes...)
 	for _, node := range m.nodes {
-		if term, err := node.storage.Term(dropped.Index); err != nil || term != leader.replica.restart.freshTerm {
-			t.Errorf("node %d has term %d at index %d with error %v, expected the fresh term", node.id, term, dropped.Index, err)
+		if term, err := node.storage.Term(dropped.Index); err != nil || term != leader.replica.restart.clockTerm {
+			t.Errorf("node %d has term %d at index %d with error %v, expected the clock-derived term", node.id, term,
+				dropped.Index, err)
 		}
 	}
 }

@@ -27,9 +27,9 @@ const (
 )
 
 var (
-	errSilent   = errors.New("the peer has sent nothing within the longest failure timeout")
-	errDegraded = errors.New("this node is degraded")
-	errReplaced = errors.New("the peer has opened a newer connection")
+	errUnresponsive = errors.New("the peer has sent nothing within the longest failure timeout")
+	errDegraded     = errors.New("this node is degraded")
+	errReplaced     = errors.New("the peer has opened a newer connection")
 )
 
 // link exchanges the envelopes of one purpose with one peer. Both directions share a connection,
@@ -61,6 +61,8 @@ type linkConnection struct {
 	*connection
 	peerVersion version.Number
 	cancel      context.CancelCauseFunc
+	// isInUseByPeer means that an envelope has arrived, so the peer has replaced any earlier connection.
+	isInUseByPeer atomic.Bool
 	// writeMutex guards connection.pending and spare, and keeps the queue's envelopes in order.
 	writeMutex sync.Mutex
 	spare      []envelope
@@ -129,7 +131,7 @@ func (l *link) serve(nodeContext context.Context, c *connection, peerVersion ver
 	l.isRefused.Store(false)
 	var group sync.WaitGroup
 	group.Go(func() { cancel(l.writeEnvelopes(ctx, served)) })
-	group.Go(func() { cancel(l.receiveEnvelopes(c)) })
+	group.Go(func() { cancel(l.receiveEnvelopes(served)) })
 	<-ctx.Done()
 	releaseSocket()
 	c.close()
@@ -139,7 +141,8 @@ func (l *link) serve(nodeContext context.Context, c *connection, peerVersion ver
 	wakeup.SendSignal(l.disconnected)
 	wakeup.SendSignal(node.inbox.wake)
 	if nodeContext.Err() == nil && l.key.purpose == purposeControl {
-		node.logger.Info("lost the connection to a peer", "peer", node.getMembers().getPeer(l.key.peer).Name, "error", context.Cause(ctx))
+		node.logger.Info("lost the connection to a peer", "peer", node.getMembers().getPeer(l.key.peer).Name, "error",
+			context.Cause(ctx))
 	}
 }
 
@@ -180,14 +183,14 @@ func (l *link) tryWrite(c *linkConnection) bool {
 	return c.tryFlush()
 }
 
-// tick closes the connection if the peer has fallen silent, or its build has become too old since the handshake. Only the loop calls it.
-// It reports whether the connection has timed out with nothing left to read.
+// tick closes the connection if the peer has become unresponsive, or its build has become too old since the handshake.
+// Only the loop calls it. It reports whether the connection has timed out with nothing left to read.
 func (l *link) tick() (hasTimedOut bool) {
 	switch c, node := l.current.Load(), l.transport.node; {
 	case c == nil:
-	case c.silentTickCount.Add(1) > maxTimeoutTicks:
+	case c.idleTickCount.Add(1) > maxTimeoutTicks:
 		hasTimedOut = !socket.HasUnreadData(c.socket)
-		c.cancel(errSilent)
+		c.cancel(errUnresponsive)
 	case c.peerVersion < node.disk.GetRequiredVersion():
 		c.cancel(node.checkPeerVersion(l.key.peer, c.peerVersion))
 	}
@@ -197,7 +200,7 @@ func (l *link) tick() (hasTimedOut bool) {
 // isHeard reports whether this process has read from the link within maxIdleTime.
 func (l *link) isHeard() bool {
 	c := l.current.Load()
-	return c != nil && time.Duration(c.silentTickCount.Load())*tickInterval <= maxIdleTime
+	return c != nil && time.Duration(c.idleTickCount.Load())*tickInterval <= maxIdleTime
 }
 
 // getDelivery is zero while the link is down.
@@ -206,6 +209,28 @@ func (l *link) getDelivery() socket.Delivery {
 		return socket.GetDelivery(c.socket)
 	}
 	return socket.Delivery{}
+}
+
+// getWrittenBytes is 0 while the link is down.
+func (l *link) getWrittenBytes() uint64 {
+	if c := l.current.Load(); c != nil {
+		return c.writtenBytes.Load()
+	}
+	return 0
+}
+
+// getArrival samples the inbound bytes, of which the peer has announced announcedBytes. It is zero while that number
+// may be of another connection.
+func (l *link) getArrival(announcedBytes uint64) streamSample {
+	c := l.current.Load()
+	if c == nil || !c.isInUseByPeer.Load() {
+		return streamSample{}
+	}
+	readBytes := c.readBytes.Load()
+	return streamSample{
+		writtenBytes: announcedBytes, deliveredBytes: readBytes,
+		isReceiverLate: readBytes < announcedBytes && socket.HasUnreadData(c.socket),
+	}
 }
 
 // writeEnvelopes writes what flush has left.
@@ -247,13 +272,14 @@ func (l *link) subtractSizes(envelopes []envelope) {
 }
 
 // receiveEnvelopes passes what the peer sends on c to the loop, until c fails.
-func (l *link) receiveEnvelopes(c *connection) error {
+func (l *link) receiveEnvelopes(c *linkConnection) error {
 	node := l.transport.node
 	for needsWake := false; ; {
-		received, err := readEnvelope(c)
+		received, err := readEnvelope(c.connection)
 		if err != nil {
 			return err
 		}
+		c.isInUseByPeer.Store(true)
 		if received.Keepalive != nil {
 			node.clocks.recordSample(l.key.peer, received.Keepalive.Clock)
 		}
@@ -276,8 +302,8 @@ func readEnvelope(c *connection) (*envelope, error) {
 	if err := c.readFrame(received, maxFrameBytes); err != nil {
 		return nil, err
 	}
-	if received.Stamp.Boot == 0 && received.Keepalive == nil {
-		return nil, errors.New("an envelope has no stamp")
+	if received.PeerHeader.Boot == 0 && received.Keepalive == nil {
+		return nil, errors.New("an envelope has no header")
 	}
 	if received.Message != nil {
 		return received, received.Message.validate()

@@ -6,7 +6,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// SetLogSyncObserver makes observe, which must not block, get the duration of each synced write of the log. Call it before Run.
+// SetLogSyncObserver makes observe, which must not block, get the duration of each synced write of the log. Call it
+// before Run.
 func (n *Node) SetLogSyncObserver(observe func(time.Duration)) { n.observeLogSync = observe }
 
 func (n *Node) appendAndSync(state *raftpb.HardState, entries []*raftpb.Entry) error {

@@ -34,8 +34,8 @@ type event struct {
 	fetched *fetchResult
 	// repoll is the result of a repeated poll.
 	repoll *joinDecision
-	// isProven means that the node has passed its first read barrier.
-	isProven bool
+	// isVerified means that the node has passed its first read barrier.
+	isVerified bool
 	// successor is the argument of TransferLeadership, with 0 for any peer.
 	successor *nodeID
 	change    *changeMessage
@@ -64,8 +64,8 @@ type loop struct {
 	throttle      *catchUpThrottle
 	// fetchRequests has capacity for the one request that may be outstanding.
 	fetchRequests chan fetchRequest
-	// floorReached is closed when the replica stops being behind.
-	floorReached chan struct{}
+	// lowerBoundReached is closed when the replica stops being behind.
+	lowerBoundReached chan struct{}
 
 	leaderRounds leaderRounds
 	// roundTimer fires when leaderRounds admits the next round.
@@ -88,29 +88,32 @@ type loop struct {
 }
 
 func newLoop(n *Node, decision joinDecision, appender *appender, applier *applier) (*loop, error) {
-	own := stamp{Boot: n.reporter.boot, Generation: generateID()}
+	own := peerHeader{Boot: n.reporter.boot, Generation: generateID()}
 	replica, err := newReplica(n.members, n.storage, own, decision, n.getClockTerm, n.logger)
 	if err != nil {
 		return nil, err
 	}
 	l := &loop{
-		node:          n,
-		slowSteps:     newSlowStage(n.logger, "the Raft loop was late; the process was paused or is short of CPU"),
-		replica:       replica,
-		appender:      appender,
-		applier:       applier,
-		readRounds:    newReadRounds(),
-		leaderRounds:  leaderRounds{window: pacing.Window{Quantum: roundQuantum, MaxDelay: tickInterval}},
-		progress:      progressTable{records: map[nodeID]*peerProgress{}},
-		roundTimer:    time.NewTimer(0),
-		retention:     logRetention{tailBytes: n.tuning.tailBytes, maxBytes: n.retentionLimit, resumeIndexes: make([]uint64, n.getMembers().getTableSize())},
-		throttle:      newCatchUpThrottle(n.getMembers().getTableSize()),
-		fetchRequests: make(chan fetchRequest, 1),
-		floorReached:  make(chan struct{}),
-		sent:          make([]sentMessages, n.getMembers().getTableSize()+1),
+		node:         n,
+		slowSteps:    newSlowStage(n.logger, "the Raft loop was late; the process was paused or is short of CPU"),
+		replica:      replica,
+		appender:     appender,
+		applier:      applier,
+		readRounds:   newReadRounds(),
+		leaderRounds: leaderRounds{window: pacing.Window{Quantum: roundQuantum, MaxDelay: tickInterval}},
+		progress:     progressTable{records: map[nodeID]*peerProgress{}},
+		roundTimer:   time.NewTimer(0),
+		retention: logRetention{
+			tailBytes: n.tuning.tailBytes, maxBytes: n.retentionLimit,
+			resumeIndexes: make([]uint64, n.getMembers().getTableSize()),
+		},
+		throttle:          newCatchUpThrottle(n.getMembers().getTableSize()),
+		fetchRequests:     make(chan fetchRequest, 1),
+		lowerBoundReached: make(chan struct{}),
+		sent:              make([]sentMessages, n.getMembers().getTableSize()+1),
 	}
 	if !replica.isBehind {
-		l.announceFloor()
+		l.announceLowerBound()
 	}
 	n.commitIndex.Store(n.checkpoints.getID().Index)
 	n.acceptedCommitIndex.Store(n.commitIndex.Load())
@@ -135,7 +138,7 @@ func (l *loop) run(ctx context.Context) error {
 			if err := l.updateMembers(event.envelope); err != nil {
 				return err
 			}
-			if event.envelope != nil && !l.replica.admitsSender(event.from, event.envelope.Stamp) {
+			if event.envelope != nil && !l.replica.admitsSender(event.from, event.envelope.PeerHeader) {
 				continue
 			}
 			if err := l.checkDeclarations(event.envelope); err != nil {
@@ -154,7 +157,8 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		l.flush()
 		if l.leader != 0 && !l.isLeader() && l.node.transport.isGone(l.leader) {
-			l.node.logger.Info("the leader has closed its connections and refuses new ones", "leader", l.node.getMembers().getPeer(l.leader).Name)
+			l.node.logger.Info("the leader has closed its connections and refuses new ones", "leader",
+				l.node.getMembers().getPeer(l.leader).Name)
 			l.replica.startFailover()
 			l.flush()
 		}
@@ -199,11 +203,12 @@ func (l *loop) handleEvent(event event) {
 	case event.fetched != nil:
 		l.handleFetchResult(event.fetched)
 	case event.repoll != nil:
-		if l.flush(); l.replica.replaceFloor(*event.repoll) {
+		l.flush()
+		if l.replica.replaceLowerBound(*event.repoll) {
 			l.startGeneration()
 			l.expectRestartCommand()
 		}
-	case event.isProven:
+	case event.isVerified:
 		l.replica.recordBarrier()
 	case event.successor != nil:
 		l.transferLeadership(*event.successor)
@@ -219,30 +224,33 @@ func (l *loop) handleEvent(event event) {
 	}
 	if l.replica.isBehind {
 		_, last := l.node.storage.getPosition()
-		if l.replica.checkFloor(last); !l.replica.isBehind {
-			l.announceFloor()
+		l.replica.checkLowerBound(last)
+		if !l.replica.isBehind {
+			l.announceLowerBound()
 		}
 	}
 }
 
-// announceFloor follows the end of replica.isBehind.
-func (l *loop) announceFloor() {
-	if !l.replica.own.IsUnproven {
-		l.node.reporter.canVouch.Store(true)
+// announceLowerBound follows the end of replica.isBehind.
+func (l *loop) announceLowerBound() {
+	if !l.replica.own.IsUnverified {
+		l.node.reporter.canVerify.Store(true)
 	}
-	close(l.floorReached)
+	close(l.lowerBoundReached)
 }
 
-// expectRestartCommand makes the node Recovering, because the next entries that it applies may be ones that a restart command will call uncertain.
+// expectRestartCommand makes the node Recovering, because the next entries that it applies may be ones that a restart
+// command will call uncertain.
 func (l *loop) expectRestartCommand() {
-	l.replica.recordProvenCommit(l.term, l.node.commitIndex.Load(), l.node.recovery.isActive())
+	l.replica.recordVerifiedCommit(l.term, l.node.commitIndex.Load(), l.node.recovery.isActive())
 	l.node.recovery.beginRestart()
 }
 
-// checkTermStep precedes any commit in term, which has replaced l.term. A node that missed the fresh election itself sees the step when it returns.
+// checkTermStep precedes any commit in term, which has replaced l.term. A node that missed the clock-derived election
+// itself sees the step when it returns.
 func (l *loop) checkTermStep(term uint64) {
 	commitTerm, _ := l.node.storage.Term(l.node.commitIndex.Load()) // 0 after an error, which is the safe value
-	if l.node.newRestartCommand != nil && isFreshStep(commitTerm, term) {
+	if l.node.newRestartCommand != nil && isClockStep(commitTerm, term) {
 		l.expectRestartCommand()
 	}
 }
@@ -251,21 +259,22 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	if received.Keepalive != nil {
 		l.replica.liveness.recordKeepalive(from, received.Keepalive.Term)
 		if report := received.Keepalive.Report; report != nil {
-			l.progress.getRecord(from).report = *report
+			record := l.progress.getRecord(from)
+			record.report, record.announcedBytes = *report, received.Keepalive.DataBytes
 		}
 		return
 	}
 	if !l.node.incarnations.admit(from, received.Incarnations) {
 		return
 	}
-	if l.replica.showsRestart(from, received.Stamp) {
+	if l.replica.showsRestart(from, received.PeerHeader) {
 		l.flush()
-		l.replica.recordStamp(from, received.Stamp)
+		l.replica.recordPeerHeader(from, received.PeerHeader)
 		l.startGeneration()
 	} else {
-		l.replica.recordStamp(from, received.Stamp)
+		l.replica.recordPeerHeader(from, received.PeerHeader)
 	}
-	if l.node.newRestartCommand != nil && l.replica.recordUnprovenStamp(received.Stamp) {
+	if l.node.newRestartCommand != nil && l.replica.recordUnverifiedPeerHeader(received.PeerHeader) {
 		// The rounds in flight have a read index from before the restart command.
 		l.readRounds.restart()
 		l.expectRestartCommand()
@@ -304,7 +313,7 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 		if answer := l.replica.answerRepeatedProbe(message, l.node.commitIndex.Load()); answer != nil {
 			l.sendMessage(answer)
 		}
-		l.replica.stepPeer(message, received.Stamp.Echo)
+		l.replica.stepPeer(message, received.PeerHeader.AcknowledgedGeneration)
 	}
 }
 
@@ -364,7 +373,8 @@ func (l *loop) tick(now time.Time) {
 	}
 	l.releaseObsoleteSnapshot(status.GetCommit())
 	if l.tickCount%l.node.tuning.compactionTicks == 0 {
-		l.retention.trim(l.node.storage, l.replica.members.listIDs(), status.Applied, l.node.checkpoints.current.Load(), l.node.transport.isConnected)
+		l.retention.trim(l.node.storage, l.replica.members.listIDs(), status.Applied, l.node.checkpoints.current.Load(),
+			l.node.transport.isConnected)
 	}
 	l.tickCount++
 }
@@ -388,27 +398,29 @@ func (l *loop) proposeDueRestart() bool {
 	if !l.replica.isRestartDue(l.term) {
 		return true
 	}
-	if !l.replica.isTermFresh(l.term) {
-		l.replica.campaignInFreshTerm()
+	if !l.replica.isTermClockDerived(l.term) {
+		l.replica.campaignInClockTerm()
 		l.flush()
 		return false
 	}
-	// The state machine needs to know what the entries after provenIndex did. A tick tries again.
-	provenIndex := l.replica.getProvenIndex()
+	// The state machine needs to know what the entries after verifiedIndex did. A tick tries again.
+	verifiedIndex := l.replica.getVerifiedIndex()
 	lastIndex, _ := l.node.storage.LastIndex() // MemoryStorage never fails here
 	if l.isRefusing || l.node.reads.appliedIndex.Load() < lastIndex && !l.applier.isFetching.Load() {
 		return false
 	}
 	pollers := l.node.reporter.listPollers()
 	command := l.node.newRestartCommand(Restart{
-		ProvenIndex: provenIndex, IsFromCopies: l.replica.isRestartFromCopies(), Time: l.node.GetMedianTime(),
+		VerifiedIndex: verifiedIndex, IsFromCopies: l.replica.isRestartFromCopies(), Time: l.node.GetMedianTime(),
 	})
 	entry := l.node.format.Marshal(&commandBatch{Commands: [][]byte{command}})
-	if l.isRefusing = l.replica.proposeRestart(entry, pollers) != nil; l.isRefusing {
+	l.isRefusing = l.replica.proposeRestart(entry, pollers) != nil
+	if l.isRefusing {
 		return false
 	}
 	l.flush()
-	l.node.logger.Warn("recording a restart for which no running members can vouch", "term", l.term, "index", l.replica.restart.index, "proven_index", provenIndex)
+	l.node.logger.Warn("recording a restart that no running members can verify", "term", l.term, "index",
+		l.replica.restart.index, "proven_index", verifiedIndex)
 	return true
 }
 
@@ -441,7 +453,8 @@ func (l *loop) flush() {
 			l.checkTermStep(ready.GetTerm())
 		}
 		hasCommitted := ready.HardState != nil && l.node.commitIndex.Swap(ready.GetCommit()) < ready.GetCommit()
-		if l.publishLeadership(ready); hasCommitted {
+		l.publishLeadership(ready)
+		if hasCommitted {
 			l.electionCount = 0
 		}
 		for _, message := range ready.Messages {

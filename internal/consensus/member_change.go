@@ -14,7 +14,8 @@ import (
 )
 
 // ErrRemoved ends a node that has left its cluster.
-var ErrRemoved = errors.New("this node has been removed from its cluster, and cannot rejoin under its name; stop it for good")
+var ErrRemoved = errors.New(
+	"this node has been removed from its cluster, and cannot rejoin under its name; stop it for good")
 
 // changeMessage asks the leader for a change, or with IsReply answers.
 type changeMessage struct {
@@ -120,7 +121,8 @@ func (l *loop) findObstacle(change Peer, peers []Peer) string {
 	case change.Role == RoleRemoved && isConnected:
 		return change.Name + " is finishing its clients' requests"
 	case change.Role == RoleVoter && !isConnected:
-		return fmt.Sprintf("%s is not connected; start it with the peer address %s, or read its log", change.Name, l.replica.members.getPeer(id).Address)
+		return fmt.Sprintf("%s is not connected; start it with the peer address %s, or read its log", change.Name,
+			l.replica.members.getPeer(id).Address)
 	case change.Role == RoleVoter && !current[id]:
 		return change.Name + " is catching up"
 	}
@@ -128,7 +130,8 @@ func (l *loop) findObstacle(change Peer, peers []Peer) string {
 	var lagging []string
 	for _, peer := range peers {
 		if peer.Role == RoleVoter {
-			if voterCount++; !current[nodeID(peer.ID)] {
+			voterCount++
+			if !current[nodeID(peer.ID)] {
 				lagging = append(lagging, peer.Name)
 			}
 		}

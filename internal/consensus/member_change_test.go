@@ -90,7 +90,8 @@ func TestEveryMemberIsReplacedUnderLoad(t *testing.T) {
 			removed := added - 3
 			c.addMember(removed+1, added, removed, removed+1, removed+2, added)
 			for !c.getProcess(removed).GetState().IsLeader {
-				_ = c.getProcess(c.waitForLeader()).TransferLeadership(t.Context(), c.peers[removed].Name) // the loop checks the result
+				// the loop checks the result
+				_ = c.getProcess(c.waitForLeader()).TransferLeadership(t.Context(), c.peers[removed].Name)
 			}
 			c.changeMember(added, removed, RoleLeaving)
 			c.waitForWrites(20)
@@ -197,7 +198,8 @@ func TestChangeWaitsUntilItCostsNoQuorum(t *testing.T) {
 		testsupport.WaitUntil(t, testTimeout, "the obstacle is "+expected, func() bool {
 			err := c.getProcess(1).ChangeMember(t.Context(), Peer{Name: c.peers[index].Name, Role: role})
 			if !errors.Is(err, ErrChangeNotReady) {
-				t.Fatalf("the change of %s to %v returned %v, expected ErrChangeNotReady", c.peers[index].Name, role, err)
+				t.Fatalf("the change of %s to %v returned %v, expected ErrChangeNotReady", c.peers[index].Name, role,
+					err)
 			}
 			return strings.Contains(err.Error(), expected)
 		})
@@ -227,21 +229,28 @@ func TestChangedClusterWithMostDisksEmptyNeedsRestore(t *testing.T) {
 	c.eraseDirectory(1)
 	c.eraseDirectory(2)
 	c.startNodes(0, 1, 2)
-	testsupport.WaitUntil(t, testTimeout, "the intact node needs a restore", func() bool { return c.getProcess(0).GetState().Wait.NeedsRestore })
+	testsupport.WaitUntil(t, testTimeout, "the intact node needs a restore", func() bool {
+		return c.getProcess(0).GetState().Wait.NeedsRestore
+	})
 	testsupport.WaitUntil(t, testTimeout, "an empty node says why it waits", func() bool {
-		return strings.Contains(c.nodes[1].log.String(), "do not confirm") && len(c.getProcess(1).GetState().Wait.MissingMembers) == 0
+		return strings.Contains(c.nodes[1].log.String(), "do not confirm") &&
+			len(c.getProcess(1).GetState().Wait.MissingMembers) == 0
 	})
 }
 
 // The peers of a new cluster have the names of another one, and the address of one of its nodes.
 func TestWrongAddressLeadsIntoNoChangedCluster(t *testing.T) {
 	configured := newTestTable(1, 3).current.Load()
-	record := &memberRecord{Instance: 7, Entry: entryID{Term: 1, Index: 1}, Peers: append(configured.Peers[:3:3], newTestPeer(4, RoleVoter))}
-	answers := map[string]welcome{"n2": {}, "n3": {Instance: 7, Record: record}}
+	record := &memberRecord{
+		Instance: 7, Entry: entryID{Term: 1, Index: 1},
+		Peers: append(configured.Peers[:3:3], newTestPeer(4, RoleVoter)),
+	}
+	answers := map[string]handshakeResponse{"n2": {}, "n3": {Instance: 7, Record: record}}
 	if chosen := chooseRecord(configured, answers); chosen != nil {
 		t.Errorf("one of two peers made the node choose %+v", chosen)
 	}
-	if answers["n2"] = answers["n3"]; chooseRecord(configured, answers) != record {
+	answers["n2"] = answers["n3"]
+	if chooseRecord(configured, answers) != record {
 		t.Error("the node did not choose the record of both peers")
 	}
 }
@@ -250,16 +259,21 @@ func TestWrongAddressLeadsIntoNoChangedCluster(t *testing.T) {
 func TestHalfOfEvenVotersIsNotEnough(t *testing.T) {
 	members := newTestTable(1, 4).current.Load()
 	members.Entry = entryID{Term: 1, Index: 1}
-	complete := report{Identity: identity{Instance: 1, IsComplete: true}, Last: members.Entry, MembersEntry: members.Entry, CanVouch: true}
+	complete := report{
+		Identity: identity{Instance: 1, IsComplete: true}, Last: members.Entry, MembersEntry: members.Entry,
+		CanVerify: true,
+	}
 	empty := report{MembersEntry: members.Entry}
-	if _, err := decideJoin(members, empty, map[nodeID]report{2: empty, 3: complete, 4: complete}, 0, declaration{}); !errors.Is(err, errNeedsRestore) {
+	if _, err := decideJoin(members, empty, map[nodeID]report{2: empty, 3: complete, 4: complete}, 0,
+		declaration{}); !errors.Is(err, errNeedsRestore) {
 		t.Errorf("the decision is %v, expected errNeedsRestore", err)
 	}
 }
 
 func TestChangePeersRefusesInvalidChanges(t *testing.T) {
 	peers := []Peer{
-		newTestPeer(1, RoleVoter), newTestPeer(2, RoleRemoved), newTestPeer(3, RoleVoter), newTestPeer(4, RoleVoter), newTestPeer(5, RoleLearner),
+		newTestPeer(1, RoleVoter), newTestPeer(2, RoleRemoved), newTestPeer(3, RoleVoter), newTestPeer(4, RoleVoter),
+		newTestPeer(5, RoleLearner),
 	}
 	for expected, change := range map[string]Peer{
 		"not among":         {Name: "n9", Role: RoleLeaving},
@@ -275,7 +289,8 @@ func TestChangePeersRefusesInvalidChanges(t *testing.T) {
 		}
 	}
 	added := Peer{Name: "n9", Address: "address2", Role: RoleLearner}
-	if changed, err := ChangePeers(peers, added); err != nil || changed[5].ID != 6 || !slices.Equal(changed[:5], peers) {
+	if changed, err := ChangePeers(peers, added); err != nil || changed[5].ID != 6 ||
+		!slices.Equal(changed[:5], peers) {
 		t.Errorf("a new member at a removed one's address gave %v and %v, expected id 6", changed, err)
 	}
 	if _, err := ChangePeers([]Peer{newTestPeer(maxMemberID, RoleVoter)}, added); err == nil {
@@ -287,11 +302,13 @@ func TestRecordOfALostHistoryIsIgnored(t *testing.T) {
 	table := newTestTable(1, 3)
 	table.committed = entryID{Term: 100, Index: 5}
 	record := memberRecord{Entry: entryID{Term: 2, Index: 9}, Peers: []Peer{newTestPeer(1, RoleVoter)}}
-	if table.adopt(&record); table.current.Load().isChanged() {
+	table.adopt(&record)
+	if table.current.Load().isChanged() {
 		t.Error("the table adopted a record from before its committed entry")
 	}
 	record.Entry.Term = 100
-	if table.adopt(&record); !table.current.Load().isChanged() {
+	table.adopt(&record)
+	if !table.current.Load().isChanged() {
 		t.Error("the table ignored a record after its committed entry")
 	}
 }

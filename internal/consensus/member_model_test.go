@@ -12,7 +12,8 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// This file extends the model with changes of the membership. A removed node keeps running, and may restart with any of its disks.
+// This file extends the model with changes of the membership. A removed node keeps running, and may restart with any of
+// its disks.
 
 const maxModelNodeCount = 7
 
@@ -109,7 +110,8 @@ func (m *model) proposeRole(leader *modelNode, id nodeID, role Role) {
 		return
 	}
 	peers, err := ChangePeers(leader.replica.members.Peers, newTestPeer(id, role))
-	if err != nil || slices.Equal(peers, leader.replica.members.Peers) || peers[len(peers)-1].Name != newTestPeer(nodeID(len(peers)), role).Name {
+	if err != nil || slices.Equal(peers, leader.replica.members.Peers) ||
+		peers[len(peers)-1].Name != newTestPeer(nodeID(len(peers)), role).Name {
 		return
 	}
 	if len(peers) > len(m.nodes) {
@@ -117,7 +119,9 @@ func (m *model) proposeRole(leader *modelNode, id nodeID, role Role) {
 		m.boot(m.nodes[id-1], modelDisk{})
 	}
 	voters := (&Membership{memberRecord: memberRecord{Peers: peers}}).listByRole(RoleVoter)
-	complete := slices.DeleteFunc(slices.Clone(voters), func(id nodeID) bool { return !m.nodes[id-1].reporter.identity.IsComplete })
+	complete := slices.DeleteFunc(slices.Clone(voters), func(id nodeID) bool {
+		return !m.nodes[id-1].reporter.identity.IsComplete
+	})
 	if len(complete) < getQuorumSize(len(voters)) {
 		return
 	}
@@ -143,7 +147,9 @@ func (m *model) proposeRandomChange() {
 		if learners := members.listByRole(RoleLearner); len(learners) > 0 && m.random.IntN(2) == 0 {
 			id = learners[0]
 		}
-		next := map[Role]Role{RoleLearner: RoleVoter, RoleVoter: RoleLeaving, RoleLeaving: RoleRemoved, RoleRemoved: RoleLearner}
+		next := map[Role]Role{
+			RoleLearner: RoleVoter, RoleVoter: RoleLeaving, RoleLeaving: RoleRemoved, RoleRemoved: RoleLearner,
+		}
 		m.proposeRole(node, id, next[members.getPeer(id).Role])
 	}
 }
@@ -197,11 +203,14 @@ func TestModelChangesMembers(t *testing.T) {
 	seedCount, totalCount := testsupport.GetSeedCount(*seedCountFlag), 0
 	for seed := *firstSeedFlag; seed < *firstSeedFlag+seedCount; seed++ {
 		violation, changeCount := simulateChanges(seed, ruleNone)
-		if totalCount += changeCount; violation != "" {
-			t.Fatalf("%s\nreplay: go test ./internal/consensus -run TestModelChangesMembers -model-first-seed %d -model-seeds 1", violation, seed)
+		totalCount += changeCount
+		if violation != "" {
+			t.Fatalf("%s\nreplay: go test ./internal/consensus -run TestModelChangesMembers -model-first-seed %d "+
+				"-model-seeds 1", violation, seed)
 		}
 	}
-	if t.Logf("%d members were added or left", totalCount); seedCount >= 10 && totalCount < 2*int(seedCount) {
+	t.Logf("%d members were added or left", totalCount)
+	if seedCount >= 10 && totalCount < 2*int(seedCount) {
 		t.Errorf("%d seeds changed only %d members", seedCount, totalCount)
 	}
 }
@@ -230,7 +239,9 @@ func (m *model) makeChanges(leader *modelNode, ids []nodeID, roles ...Role) {
 
 // listReachable returns the nodes that are not in m.isolated.
 func (m *model) listReachable() []*modelNode {
-	return slices.DeleteFunc(slices.Clone(m.nodes), func(node *modelNode) bool { return slices.Contains(m.isolated, node.id) })
+	return slices.DeleteFunc(slices.Clone(m.nodes), func(node *modelNode) bool {
+		return slices.Contains(m.isolated, node.id)
+	})
 }
 
 // revert restarts node with contents, and with the present voters in its flags.
@@ -256,7 +267,8 @@ func runHalfOfEvenVoters(m *model) {
 	m.elect(n[0], n[0], n[1], n[3])
 }
 
-// runFirstVotersRestart grows the cluster to five, and restarts its first three nodes with the disks that getDisk returns.
+// runFirstVotersRestart grows the cluster to five, and restarts its first three nodes with the disks that getDisk
+// returns.
 func runFirstVotersRestart(m *model, getDisk func(node *modelNode, before modelDisk) modelDisk, hasNewFlags bool) {
 	first := slices.Clone(m.nodes)
 	var backups []modelDisk
@@ -268,7 +280,8 @@ func runFirstVotersRestart(m *model, getDisk func(node *modelNode, before modelD
 	m.runUntilIdle(m.nodes[2:]...)
 	m.network = nil
 	for index, node := range first {
-		if m.revert(node, getDisk(node, backups[index])); !hasNewFlags {
+		m.revert(node, getDisk(node, backups[index]))
+		if !hasNewFlags {
 			node.configured = nil
 		}
 	}
@@ -280,7 +293,8 @@ func runFirstVotersRestart(m *model, getDisk func(node *modelNode, before modelD
 	m.elect(first[0], first...)
 }
 
-// runNewLeaderChangesOldBase lets node 1 win with a record in its log, and propose another before it has committed that.
+// runNewLeaderChangesOldBase lets node 1 win with a record in its log, and propose another before it has committed
+// that.
 func runNewLeaderChangesOldBase(m *model) {
 	m.makeChanges(m.nodes[2], []nodeID{4, 5}, RoleLearner)
 	n := m.nodes
@@ -307,7 +321,9 @@ func TestMembershipCounterexamples(t *testing.T) {
 		},
 		// Only nodes 4 and 5 keep the last write.
 		ruleSaveMembers: func(m *model) {
-			runFirstVotersRestart(m, func(node *modelNode, _ modelDisk) modelDisk { return m.nodes[min(node.id, 2)-1].copyDisk() }, false)
+			runFirstVotersRestart(m, func(node *modelNode, _ modelDisk) modelDisk {
+				return m.nodes[min(node.id, 2)-1].copyDisk()
+			}, false)
 		},
 	}
 	for required, script := range scripts {
@@ -322,7 +338,8 @@ func TestMembershipCounterexamples(t *testing.T) {
 		if violation := run(ruleNone); violation != "" {
 			t.Errorf("the full protocol failed in the script for the rule %q: %s", required, violation)
 		}
-		if violation := run(required); !strings.Contains(violation, "another applied") && !strings.Contains(violation, "follows") {
+		if violation := run(required); !strings.Contains(violation, "another applied") &&
+			!strings.Contains(violation, "follows") {
 			t.Errorf("without the rule %q the violation is %q, expected a conflict", required, violation)
 		}
 	}

@@ -17,7 +17,7 @@ const memberEntryMarker = 0xff
 //
 // A membership takes effect once it is committed, and each differs from the previous one in at most one voter.
 // A node learns it from its log or from any peer, and stores it before it next writes a vote or an entry.
-// Stamps name the sender's membership, a peer that lacks it gets it in the same envelope, and adopting one starts
+// Headers name the sender's membership, a peer that lacks it gets it in the same envelope, and adopting one starts
 // a new generation. So all members of a quorum had the same membership when they answered, and a membership
 // has no further quorum once the second after it is committed. See getRequiredCount for restarts.
 type memberTable struct {
@@ -33,7 +33,9 @@ type memberTable struct {
 }
 
 func newMemberTable(members *Membership, format codec.Format, checkpoint entryID, onChange func()) *memberTable {
-	t := &memberTable{name: members.getPeer(members.self).Name, format: format, committed: checkpoint, onChange: onChange}
+	t := &memberTable{
+		name: members.getPeer(members.self).Name, format: format, committed: checkpoint, onChange: onChange,
+	}
 	t.current.Store(members)
 	return t
 }
@@ -69,12 +71,14 @@ func (t *memberTable) recordCommitted(entries []*raftpb.Entry) error {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, entry := range entries {
-		if t.committed = getEntryID(entry); !isMemberEntry(entry) {
+		t.committed = getEntryID(entry)
+		if !isMemberEntry(entry) {
 			continue
 		}
 		var record memberRecord
 		err := t.format.Unmarshal(entry.GetData()[1:], &record)
-		if record.Entry = t.committed; err == nil {
+		record.Entry = t.committed
+		if err == nil {
 			err = t.adoptLocked(record)
 		}
 		if err != nil {

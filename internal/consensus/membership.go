@@ -67,7 +67,9 @@ type Membership struct {
 // newMembership returns the membership with which a group is created.
 func newMembership(self string, peers []Peer) (*Membership, error) {
 	peers = slices.Clone(peers)
-	slices.SortFunc(peers, func(a, b Peer) int { return cmp.Or(cmp.Compare(a.ID, b.ID), strings.Compare(a.Name, b.Name)) })
+	slices.SortFunc(peers, func(a, b Peer) int {
+		return cmp.Or(cmp.Compare(a.ID, b.ID), strings.Compare(a.Name, b.Name))
+	})
 	if !slices.ContainsFunc(peers, func(peer Peer) bool { return peer.ID != 0 }) {
 		for index := range peers {
 			peers[index].ID = uint64(index + 1)
@@ -96,7 +98,8 @@ func parseMembership(self string, record memberRecord) (*Membership, error) {
 	if members.self == 0 {
 		return nil, fmt.Errorf("node %q is not among the peers %q", self, members.getNames())
 	}
-	if members.voters = members.listByRole(RoleVoter); len(members.voters) == 0 {
+	members.voters = members.listByRole(RoleVoter)
+	if len(members.voters) == 0 {
 		return nil, fmt.Errorf("none of the peers %q is a voter", members.getNames())
 	}
 	return members, nil

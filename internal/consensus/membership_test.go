@@ -35,7 +35,9 @@ func newTestTable(self nodeID, size int) *memberTable {
 func listOthers(self nodeID, size int) []nodeID { return excludeID(listIDs(size), self) }
 
 func TestInvalidMemberIDsAreRefused(t *testing.T) {
-	for expected, ids := range map[string][2]uint64{"has id 0": {1, 0}, "has id 256": {1, 256}, "id 7 is listed twice": {7, 7}} {
+	for expected, ids := range map[string][2]uint64{
+		"has id 0": {1, 0}, "has id 256": {1, 256}, "id 7 is listed twice": {7, 7},
+	} {
 		peers := []Peer{{ID: ids[0], Name: "n1", Address: "a"}, {ID: ids[1], Name: "n2", Address: "b"}}
 		if _, err := newMembership("n1", peers); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the ids %v gave the error %v, expected %q", ids, err, expected)

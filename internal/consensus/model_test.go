@@ -16,20 +16,20 @@ import (
 type rule string
 
 const (
-	ruleNone        rule = "none"
-	ruleFloor       rule = "vote only for logs at the floor"
-	ruleTerm        rule = "do not vote in the adopted term"
-	rulePollCount   rule = "pass restarts on in stamps"
-	ruleEcho        rule = "require the current generation"
-	ruleIncomplete  rule = "do not count incomplete disks"
-	ruleEveryMember rule = "wait for every member unless enough peers vouch"
-	ruleVouch       rule = "count only running peers as vouching"
-	ruleStamp       rule = "record a restart for an unproven peer"
-	ruleCover       rule = "cover only processes that had started"
-	ruleMajority    rule = "require a majority of vouchers after a change"
-	ruleSaveMembers rule = "store the membership before a vote or an entry"
-	ruleConfigured  rule = "wait for configured peers that the membership lacks"
-	ruleOwnTerm     rule = "commit in the leader's term before a change"
+	ruleNone                   rule = "none"
+	ruleLowerBound             rule = "vote only for logs at the lower bound"
+	ruleTerm                   rule = "do not vote in the adopted term"
+	rulePollCount              rule = "pass restarts on in headers"
+	ruleAcknowledgedGeneration rule = "require the current generation"
+	ruleIncomplete             rule = "do not count incomplete disks"
+	ruleEveryMember            rule = "wait for every member unless enough peers verify the log"
+	ruleVerify                 rule = "count only running peers as verifiers"
+	rulePeerHeader             rule = "record a restart for an unverified peer"
+	ruleCover                  rule = "cover only processes that had started"
+	ruleMajority               rule = "require a majority of verifiers after a change"
+	ruleSaveMembers            rule = "store the membership before a vote or an entry"
+	ruleConfigured             rule = "wait for configured peers that the membership lacks"
+	ruleOwnTerm                rule = "commit in the leader's term before a change"
 )
 
 // modelDisk is everything that survives a restart.
@@ -64,7 +64,7 @@ type modelNode struct {
 
 type modelMessage struct {
 	from, to    nodeID
-	stamp       stamp
+	peerHeader  peerHeader
 	message     peerMessage
 	finalCommit *entryID
 	members     *memberRecord
@@ -80,7 +80,8 @@ type model struct {
 	leaders   map[uint64]nodeID
 	committed map[uint64]string
 	counter   uint64
-	// commitTimes is set if the model restores majorities. It maps each command that was ever committed to counter at that time.
+	// commitTimes is set if the model restores majorities. It maps each command that was ever committed to counter at
+	// that time.
 	commitTimes map[string]uint64
 	// size is the number of members at the creation, and latest the newest committed membership.
 	size   int
@@ -92,7 +93,10 @@ type model struct {
 }
 
 func newModel(size int, seed uint64, omitted rule) *model {
-	m := &model{random: rand.New(rand.NewPCG(seed, 0)), omitted: omitted, leaders: map[uint64]nodeID{}, committed: map[uint64]string{}}
+	m := &model{
+		random: rand.New(rand.NewPCG(seed, 0)), omitted: omitted, leaders: map[uint64]nodeID{},
+		committed: map[uint64]string{},
+	}
 	m.size, m.latest = size, newTestTable(1, size).current.Load()
 	for index := range size {
 		m.nodes = append(m.nodes, &modelNode{id: nodeID(index + 1)})
@@ -130,7 +134,10 @@ func (m *model) boot(node *modelNode, contents modelDisk) {
 }
 
 func (node *modelNode) copyDisk() modelDisk {
-	return modelDisk{identity: node.reporter.identity, term: node.storage.term, vote: node.storage.vote, entries: slices.Clone(node.syncedEntries), accepted: node.storage.listAccepted(), members: node.savedMembers}
+	return modelDisk{
+		identity: node.reporter.identity, term: node.storage.term, vote: node.storage.vote,
+		entries: slices.Clone(node.syncedEntries), accepted: node.storage.listAccepted(), members: node.savedMembers,
+	}
 }
 
 func (m *model) poll(node *modelNode, peer nodeID) {
@@ -141,7 +148,7 @@ func (m *model) poll(node *modelNode, peer nodeID) {
 	if m.omitted == ruleIncomplete {
 		answer.Identity = identity{Instance: m.getInstance(), IsComplete: true}
 	}
-	answer.CanVouch = answer.CanVouch || m.omitted == ruleVouch || m.omitted == ruleIncomplete
+	answer.CanVerify = answer.CanVerify || m.omitted == ruleVerify || m.omitted == ruleIncomplete
 	node.reports[peer] = answer
 }
 
@@ -152,7 +159,7 @@ func (m *model) getInstance() (instance instanceID) {
 	return instance
 }
 
-// join polls peers and then acts on all the reports so far, as joinCluster and waitForFloor do.
+// join polls peers and then acts on all the reports so far, as joinCluster and waitForLowerBound do.
 func (m *model) join(node *modelNode, peers ...nodeID) {
 	for _, peer := range peers {
 		m.poll(node, peer)
@@ -176,11 +183,11 @@ func (m *model) join(node *modelNode, peers ...nodeID) {
 			return !slices.ContainsFunc(m.nodes, func(other *modelNode) bool { return other.storage.term >= term })
 		})
 	}
-	if m.omitted == ruleFloor {
-		decision.floor = entryID{}
+	if m.omitted == ruleLowerBound {
+		decision.lowerBound = entryID{}
 	}
 	if node.replica != nil {
-		if node.replica.replaceFloor(decision) {
+		if node.replica.replaceLowerBound(decision) {
 			m.startGeneration(node)
 		}
 		m.flush(node)
@@ -194,7 +201,7 @@ func (m *model) join(node *modelNode, peers ...nodeID) {
 	if decision.term > 0 && m.omitted != ruleTerm {
 		node.storage.setVote(decision.term, uint64(node.id))
 	}
-	own := stamp{Boot: node.reporter.boot, Generation: m.generateID()}
+	own := peerHeader{Boot: node.reporter.boot, Generation: m.generateID()}
 	node.replica, err = newReplica(node.table, node.storage, own, decision, m.generateID, slog.New(slog.DiscardHandler))
 	checkError(err)
 	m.flush(node)
@@ -209,7 +216,10 @@ func (m *model) getPollCount(node *modelNode) uint64 {
 
 func (m *model) send(node *modelNode, message *raftpb.Message) {
 	to := nodeID(message.GetTo())
-	m.network = append(m.network, modelMessage{node.id, to, node.replica.getStamp(to, m.getPollCount(node)), *convertFromRaft(message), node.replica.getFinalCommit(message.GetType()), node.replica.getRecordFor(to)})
+	m.network = append(m.network, modelMessage{
+		node.id, to, node.replica.getPeerHeader(to, m.getPollCount(node)), *convertFromRaft(message),
+		node.replica.getFinalCommit(message.GetType()), node.replica.getRecordFor(to),
+	})
 }
 
 func (m *model) startGeneration(node *modelNode) {
@@ -232,26 +242,28 @@ func (m *model) deliver(sent modelMessage) {
 		return
 	}
 	node.table.adopt(sent.members)
-	if m.updateMembers(node); !node.replica.admitsSender(sent.from, sent.stamp) {
+	m.updateMembers(node)
+	if !node.replica.admitsSender(sent.from, sent.peerHeader) {
 		return
 	}
 	m.recordPolls(node)
-	showsRestart := node.replica.showsRestart(sent.from, sent.stamp)
-	if node.replica.recordStamp(sent.from, sent.stamp); showsRestart {
+	showsRestart := node.replica.showsRestart(sent.from, sent.peerHeader)
+	node.replica.recordPeerHeader(sent.from, sent.peerHeader)
+	if showsRestart {
 		m.startGeneration(node)
 	}
-	if m.omitted != ruleStamp && (m.omitted != ruleCover || node.replica.restart.term == 0) {
-		node.replica.recordUnprovenStamp(sent.stamp)
+	if m.omitted != rulePeerHeader && (m.omitted != ruleCover || node.replica.restart.term == 0) {
+		node.replica.recordUnverifiedPeerHeader(sent.peerHeader)
 	}
-	if m.omitted == ruleEcho {
-		sent.stamp.Echo = node.replica.own.Generation
+	if m.omitted == ruleAcknowledgedGeneration {
+		sent.peerHeader.AcknowledgedGeneration = node.replica.own.Generation
 	}
 	node.replica.recordFinalCommit(sent.finalCommit)
 	message := sent.message.convertToRaft(sent.from, sent.to)
 	if answer := node.replica.answerRepeatedProbe(message, node.replica.raft.BasicStatus().GetCommit()); answer != nil {
 		m.send(node, answer)
 	}
-	node.replica.stepPeer(message, sent.stamp.Echo)
+	node.replica.stepPeer(message, sent.peerHeader.AcknowledgedGeneration)
 	m.flush(node)
 }
 
@@ -286,9 +298,10 @@ func (m *model) completeWrites(node *modelNode, count int) {
 }
 
 func (m *model) flush(node *modelNode) {
-	if node.replica.checkFloor(node.storage.last); !node.replica.isBehind {
+	node.replica.checkLowerBound(node.storage.last)
+	if !node.replica.isBehind {
 		node.reporter.setIdentity(identity{Instance: node.reporter.identity.Instance, IsComplete: true})
-		node.reporter.canVouch.Store(!node.replica.own.IsUnproven)
+		node.reporter.canVerify.Store(!node.replica.own.IsUnverified)
 	}
 	m.handleReady(node)
 	m.updateMembers(node)
@@ -296,10 +309,11 @@ func (m *model) flush(node *modelNode) {
 	switch {
 	case !node.isLeader() || !node.replica.isRestartDue(term):
 		return
-	case node.replica.isTermFresh(term):
-		checkError(node.replica.proposeRestart(fmt.Append(nil, restartPrefix, m.generateID()), node.reporter.listPollers()))
+	case node.replica.isTermClockDerived(term):
+		checkError(node.replica.proposeRestart(fmt.Append(nil, restartPrefix, m.generateID()),
+			node.reporter.listPollers()))
 	default:
-		node.replica.campaignInFreshTerm()
+		node.replica.campaignInClockTerm()
 	}
 	m.handleReady(node)
 }
@@ -342,7 +356,8 @@ func (m *model) checkCommitted(node *modelNode, entries []*raftpb.Entry) {
 		}
 		value := describeEntry(entry)
 		if expected, found := m.committed[entry.GetIndex()]; found && expected != value {
-			panic(fmt.Sprintf("node %d applied %s at index %d, another applied %s", node.id, value, entry.GetIndex(), expected))
+			panic(fmt.Sprintf("node %d applied %s at index %d, another applied %s", node.id, value, entry.GetIndex(),
+				expected))
 		}
 		m.committed[entry.GetIndex()] = value
 		if isMemberEntry(entry) && m.latest.Entry.isBefore(getEntryID(entry)) {

@@ -77,7 +77,8 @@ type Node struct {
 	isDegraded          atomic.Bool
 	// delay and machineDelay are the arguments of SetDelay, and sharedSlowness is State.SharedSlowness.
 	delay, machineDelay, sharedSlowness atomic.Int64
-	// A node is lagging until it has applied lagIndex, which follows a short log, and quorumLagIndex, which is progressVerdict.lagIndex.
+	// A node is lagging until it has applied lagIndex, which follows a short log, and quorumLagIndex, which is
+	// progressVerdict.lagIndex.
 	lagIndex, quorumLagIndex atomic.Uint64
 	// logWriteStart is when the log write in progress began, or nil.
 	logWriteStart atomic.Pointer[time.Time]
@@ -177,7 +178,8 @@ func (n *Node) loadMembers(stored storedState) (err error) {
 	if n.groupMismatch != nil && stored.group.Cluster != n.group.Cluster {
 		return n.groupMismatch
 	}
-	if n.savedMembersEntry = stored.members.Entry; len(stored.members.Peers) > 0 {
+	n.savedMembersEntry = stored.members.Entry
+	if len(stored.members.Peers) > 0 {
 		if members, err = parseMembership(members.getPeer(members.self).Name, stored.members); err != nil {
 			return fmt.Errorf("%w: %w", errOtherGroup, err)
 		}
@@ -235,7 +237,7 @@ func (n *Node) serve(ctx context.Context, group *errgroup.Group) error {
 	group.Go(func() error { return n.incarnations.waitUntilSuperseded(ctx) })
 	group.Go(func() error { return appender.run(ctx) })
 	group.Go(func() error { return applier.run(ctx) })
-	group.Go(func() error { return n.runRecovery(ctx, loop.floorReached) })
+	group.Go(func() error { return n.runRecovery(ctx, loop.lowerBoundReached) })
 	group.Go(func() error { return n.fetchSnapshots(ctx, loop.fetchRequests) })
 	return loop.run(ctx)
 }
@@ -287,7 +289,8 @@ func (n *Node) GetState() State {
 	return state
 }
 
-// ListConnectedPeers returns the sorted names of the peers that have sent something on an open connection within a second.
+// ListConnectedPeers returns the sorted names of the peers that have sent something on an open connection within a
+// second.
 func (n *Node) ListConnectedPeers() []string {
 	var names []string
 	for _, peer := range n.getMembers().listOthers() {

@@ -21,12 +21,15 @@ func TestOneNodeRestartsFromCheckpointAndLog(t *testing.T) {
 		c.write(0, 10)
 		appliedIndex := c.getProcess(0).GetState().AppliedIndex
 		c.getProcess(0).RequestCheckpoint()
-		testsupport.WaitUntil(t, testTimeout, "the checkpoint is saved", func() bool { return c.getProcess(0).GetState().CheckpointIndex >= appliedIndex })
+		testsupport.WaitUntil(t, testTimeout, "the checkpoint is saved", func() bool {
+			return c.getProcess(0).GetState().CheckpointIndex >= appliedIndex
+		})
 		c.write(0, 10)
 		c.stopAll()
 		c.startAll()
 		if machine := c.getProcess(0).machine; machine.restoreCount.Load() != 1 || len(machine.getIDs()) < 20 {
-			t.Fatalf("recovered with %d restores and %d commands, expected 1 and 20", machine.restoreCount.Load(), len(machine.getIDs()))
+			t.Fatalf("recovered with %d restores and %d commands, expected 1 and 20", machine.restoreCount.Load(),
+				len(machine.getIDs()))
 		}
 		c.verify()
 	})
@@ -107,7 +110,9 @@ func TestLaggingFollowerCatchesUpFromLog(t *testing.T) {
 	follower := (leader + 1) % 3
 	c.stop(follower)
 	c.write(leader, 100)
-	testsupport.WaitUntil(t, testTimeout, "the leader has a checkpoint", func() bool { return c.getProcess(leader).GetState().CheckpointIndex > 10 })
+	testsupport.WaitUntil(t, testTimeout, "the leader has a checkpoint", func() bool {
+		return c.getProcess(leader).GetState().CheckpointIndex > 10
+	})
 	process := c.start(follower)
 	c.waitForRecovery(follower)
 	if count := process.machine.restoreCount.Load(); count != 0 {
@@ -162,9 +167,13 @@ func TestRepeatedOfferStartsNoSecondTransfer(t *testing.T) {
 	permitSave := sync.OnceFunc(process.checkpoints.saveMutex.Unlock)
 	defer permitSave()
 	c.nodes[follower].isIsolated.Store(false)
-	testsupport.WaitUntil(t, testTimeout, "the follower has accepted a checkpoint", func() bool { return process.GetState().CommitIndex >= 50 })
+	testsupport.WaitUntil(t, testTimeout, "the follower has accepted a checkpoint", func() bool {
+		return process.GetState().CommitIndex >= 50
+	})
 	acceptedIndex := process.GetState().CommitIndex
-	testsupport.WaitUntil(t, testTimeout, "the leader has a newer checkpoint", func() bool { return c.getProcess(leader).GetState().CheckpointIndex > acceptedIndex })
+	testsupport.WaitUntil(t, testTimeout, "the leader has a newer checkpoint", func() bool {
+		return c.getProcess(leader).GetState().CheckpointIndex > acceptedIndex
+	})
 	time.Sleep(3 * snapshotRetryTicks * tickInterval)
 	permitSave()
 	c.waitForRecovery(follower)
@@ -185,7 +194,9 @@ func TestCheckpointRequired(t *testing.T) {
 			machine := c.getProcess(lacking).machine
 			machine.missingID.Store(20)
 			stopLoad := c.startLoad()
-			testsupport.WaitUntil(t, testTimeout, "the missing command arrives in a checkpoint", func() bool { return machine.hasApplied(20) })
+			testsupport.WaitUntil(t, testTimeout, "the missing command arrives in a checkpoint", func() bool {
+				return machine.hasApplied(20)
+			})
 			c.waitForWrites(50)
 			stopLoad()
 			c.verify()
@@ -241,7 +252,9 @@ func TestStallOfEveryDiskKeepsLeaderAndAcknowledgesNothing(t *testing.T) {
 	for _, node := range c.nodes {
 		node.isDiskStalled.Store(false)
 	}
-	testsupport.WaitUntil(t, testTimeout, "the command is applied", func() bool { return c.getProcess(leader).machine.hasApplied(id) })
+	testsupport.WaitUntil(t, testTimeout, "the command is applied", func() bool {
+		return c.getProcess(leader).machine.hasApplied(id)
+	})
 	if after := c.getProcess(leader).GetState(); after.Term != before.Term {
 		t.Fatalf("the term went from %d to %d after the stall", before.Term, after.Term)
 	}
@@ -289,7 +302,7 @@ func TestMinorityCommitsNothingAndRedialsAfterPartition(t *testing.T) {
 		t.Fatal("an isolated leader applied a command")
 	}
 	c.write(c.waitForLeader(leader), 10)
-	testsupport.WaitUntil(t, testTimeout, "the silent connections are given up", func() bool {
+	testsupport.WaitUntil(t, testTimeout, "the unresponsive connections are given up", func() bool {
 		return strings.Count(c.nodes[leader].log.String(), "lost the connection") >= 4
 	})
 	c.nodes[leader].isIsolated.Store(false)
@@ -313,7 +326,9 @@ func TestHandshakeRefusesMismatchedPeer(t *testing.T) {
 			testCase.change(c)
 			c.start(1)
 			for index, node := range c.nodes {
-				testsupport.WaitUntil(t, testTimeout, "the refusal is logged", func() bool { return strings.Contains(node.log.String(), testCase.expected) })
+				testsupport.WaitUntil(t, testTimeout, "the refusal is logged", func() bool {
+					return strings.Contains(node.log.String(), testCase.expected)
+				})
 				if !c.getProcess(index).GetState().Recovering {
 					t.Fatal("mismatched nodes formed a cluster")
 				}

@@ -13,12 +13,13 @@ type StoredLog struct {
 	Cluster string
 	// Checkpoint is zero if there is none.
 	Checkpoint disk.Root
-	// Committed holds the commands after Checkpoint that the directory proves to be committed, and Unproven the rest of the log.
-	Committed, Unproven [][]byte
+	// Committed holds the commands after Checkpoint that the directory proves to be committed, and Unverified the rest
+	// of the log.
+	Committed, Unverified [][]byte
 }
 
-// OpenDiskCopy copies a stopped node's data directory to copyPath and opens the copy, because opening repairs and cleans a directory.
-// It also returns the time of the original's last modification.
+// OpenDiskCopy copies a stopped node's data directory to copyPath and opens the copy, because opening repairs and
+// cleans a directory. It also returns the time of the original's last modification.
 func OpenDiskCopy(path, copyPath string) (*disk.Store, time.Time, error) {
 	format, modifiedAt, err := disk.CopyDirectory(path, copyPath, backends)
 	if err != nil {
@@ -52,7 +53,7 @@ func ReadStoredLog(store *disk.Store, initialCommand []byte) (*StoredLog, error)
 		if entry.GetIndex() <= stored.commitIndex {
 			log.Committed = append(log.Committed, batch.Commands...)
 		} else {
-			log.Unproven = append(log.Unproven, batch.Commands...)
+			log.Unverified = append(log.Unverified, batch.Commands...)
 		}
 	}
 	return log, nil

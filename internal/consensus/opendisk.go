@@ -19,7 +19,8 @@ var backends = map[codec.Format]disk.Backend{codec.V1: diskv1.NewBackend(), code
 
 // OpenDisk opens a node's data directory. Corrupt contents are moved to the subdirectory corrupt-TIME,
 // since they may be the only copy, and replaced by empty ones that are marked as damaged: the node then catches up
-// from its peers, but never helps to create an empty cluster. Until ctx ends, OpenDisk and the store wait on a full disk.
+// from its peers, but never helps to create an empty cluster. Until ctx ends, OpenDisk and the store wait on a full
+// disk.
 func OpenDisk(ctx context.Context, format codec.Format, path string, logger *slog.Logger) (*disk.Store, error) {
 	if logger == nil {
 		logger = slog.Default()
@@ -55,6 +56,7 @@ func openOrReplace(backend disk.Backend, path string, logger *slog.Logger) (*dis
 	if err != nil {
 		return nil, fmt.Errorf("%w; setting its contents aside failed: %w", cause, err)
 	}
-	logger.Error("the data directory is corrupt; the node will catch up from its peers", "error", cause, "moved_to", copyPath)
+	logger.Error("the data directory is corrupt; the node will catch up from its peers", "error", cause, "moved_to",
+		copyPath)
 	return store, nil
 }

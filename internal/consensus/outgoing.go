@@ -7,7 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// sentMessages is what the loop has sent to one peer lately: an append since the last periodic heartbeat, and an acknowledgement since the last tick.
+// sentMessages is what the loop has sent to one peer lately: an append since the last periodic heartbeat, and an
+// acknowledgement since the last tick.
 type sentMessages struct {
 	// isControlDue sends the next heartbeat or response on the control link.
 	isControlDue    bool
@@ -17,7 +18,7 @@ type sentMessages struct {
 
 type appendPosition struct{ term, lastIndex, commitIndex uint64 }
 
-type acknowledgementPosition struct{ term, index, echo uint64 }
+type acknowledgementPosition struct{ term, index, acknowledgedGeneration uint64 }
 
 // sendMessage chooses the connection for one of Raft's messages, and drops
 // those that tell the peer nothing new. Raft sends an empty append for each
@@ -71,10 +72,10 @@ func (l *loop) sendMessage(message *raftpb.Message) {
 }
 
 func (l *loop) send(peer nodeID, lane purpose, outgoing envelope) {
-	outgoing.Stamp = l.replica.getStamp(peer, l.node.reporter.pollCount.Load())
-	outgoing.Members, outgoing.Stamp.IsRecovering = l.replica.getRecordFor(peer), l.node.recovery.isActive()
-	if !outgoing.Stamp.IsRecovering {
-		outgoing.Stamp.CommittedTerm, outgoing.Stamp.CommittedIndex = 0, 0
+	outgoing.PeerHeader = l.replica.getPeerHeader(peer, l.node.reporter.pollCount.Load())
+	outgoing.Members, outgoing.PeerHeader.IsRecovering = l.replica.getRecordFor(peer), l.node.recovery.isActive()
+	if !outgoing.PeerHeader.IsRecovering {
+		outgoing.PeerHeader.CommittedTerm, outgoing.PeerHeader.CommittedIndex = 0, 0
 	}
 	outgoing.Incarnations, outgoing.Declarations = l.node.incarnations.list(), l.node.reporter.getDeclarations()
 	outgoing.IsBusy = l.node.proposals.isFull.Load()

@@ -57,7 +57,7 @@ func TestRestoredQuorumSharesNoTermWithTheLostHistory(t *testing.T) {
 	})
 }
 
-func TestFloorThatFallsWithoutVouchersIsRecorded(t *testing.T) {
+func TestLowerBoundThatFallsWithoutVerifiersIsRecorded(t *testing.T) {
 	runRestoreScript(t, func(m *model, n scriptNodes) {
 		backups := []modelDisk{n.b.copyDisk(), n.x.copyDisk(), n.a.copyDisk()}
 		m.runGroup(n.a, n.b, n.x)
@@ -82,7 +82,9 @@ func TestFloorThatFallsWithoutVouchersIsRecorded(t *testing.T) {
 }
 
 // appendToStoppedLog appends what build returns for the last entry of a stopped node's log, and returns that entry.
-func (c *testCluster) appendToStoppedLog(index int, build func(last entryID) (*raftpb.HardState, []*raftpb.Entry)) (last entryID) {
+func (c *testCluster) appendToStoppedLog(
+	index int, build func(last entryID) (*raftpb.HardState, []*raftpb.Entry),
+) (last entryID) {
 	c.changeStore(index, func(store *disk.Store) error {
 		stored, err := loadStoredState(store)
 		if err != nil {
@@ -125,8 +127,8 @@ func TestCrashDuringElectionsKeepsCommittedEntriesCertain(t *testing.T) {
 		})
 	}
 	c.startAll()
-	if provenIndex := *c.firstProvenIndex.Load(); provenIndex < committedIndex {
-		t.Fatalf("the proven index is %d, expected at least %d", provenIndex, committedIndex)
+	if verifiedIndex := *c.firstVerifiedIndex.Load(); verifiedIndex < committedIndex {
+		t.Fatalf("the proven index is %d, expected at least %d", verifiedIndex, committedIndex)
 	}
 }
 
@@ -152,8 +154,11 @@ func TestSecondCrashLeavesTheTailOfABackupUncertain(t *testing.T) {
 			c := newRecordingCluster(t, 3)
 			committedIndex := c.writeAndStop()
 			tailIndex := 1 + c.appendToStoppedLog(0, func(last entryID) (*raftpb.HardState, []*raftpb.Entry) {
-				data := c.format.Marshal(&commandBatch{Commands: [][]byte{binary.BigEndian.AppendUint64(nil, c.lastID.Add(1))}})
-				return &raftpb.HardState{Term: new(last.Term + 3)}, []*raftpb.Entry{{Term: new(last.Term + 3), Index: new(last.Index + 1), Data: data}}
+				data := c.format.Marshal(&commandBatch{
+					Commands: [][]byte{binary.BigEndian.AppendUint64(nil, c.lastID.Add(1))},
+				})
+				return &raftpb.HardState{Term: new(last.Term + 3)},
+					[]*raftpb.Entry{{Term: new(last.Term + 3), Index: new(last.Index + 1), Data: data}}
 			}).Index
 			for index := 1; isCopied && index < len(c.nodes); index++ {
 				c.restoreDirectory(index, c.copyDirectory(0))
@@ -175,8 +180,10 @@ func TestSecondCrashLeavesTheTailOfABackupUncertain(t *testing.T) {
 			c.stopAll()
 			c.newMachine = nil
 			c.startAll()
-			if provenIndex := *c.firstProvenIndex.Load(); provenIndex >= tailIndex || !isCopied && provenIndex < committedIndex {
-				t.Errorf("the proven index is %d; the last committed one is %d, and the tail is at %d", provenIndex, committedIndex, tailIndex)
+			if verifiedIndex := *c.firstVerifiedIndex.Load(); verifiedIndex >= tailIndex ||
+				!isCopied && verifiedIndex < committedIndex {
+				t.Errorf("the proven index is %d; the last committed one is %d, and the tail is at %d", verifiedIndex,
+					committedIndex, tailIndex)
 			}
 		})
 	}
@@ -184,7 +191,9 @@ func TestSecondCrashLeavesTheTailOfABackupUncertain(t *testing.T) {
 
 func TestRunningNodesRecoverBeforeTheyApplyAnUncertainEntry(t *testing.T) {
 	t.Parallel()
-	for name, isLate := range map[string]bool{"both take part": false, "the leader restarts and the follower returns later": true} {
+	for name, isLate := range map[string]bool{
+		"both take part": false, "the leader restarts and the follower returns later": true,
+	} {
 		t.Run(name, func(t *testing.T) {
 			c := newRecordingCluster(t, 5)
 			c.startAll()
@@ -197,7 +206,8 @@ func TestRunningNodesRecoverBeforeTheyApplyAnUncertainEntry(t *testing.T) {
 				// The machine's mutex is held during the call.
 				process.machine.addWaiter(id, func() {
 					if !process.GetState().Recovering && slices.Max(process.machine.ids) < restartIDBit {
-						t.Errorf("node %s applied the command before the restart command, and is not recovering", c.peers[index].Name)
+						t.Errorf("node %s applied the command before the restart command, and is not recovering",
+							c.peers[index].Name)
 					}
 				})
 			}
@@ -206,13 +216,16 @@ func TestRunningNodesRecoverBeforeTheyApplyAnUncertainEntry(t *testing.T) {
 				c.stop(index)
 			}
 			lastIndex, _ := c.getProcess(leader).storage.LastIndex()
-			testsupport.RequireNoError(t, c.getProcess(leader).Propose(t.Context(), binary.BigEndian.AppendUint64(nil, id)))
-			testsupport.WaitUntil(t, testTimeout, "the follower has the entry, or the leader has stepped down", func() bool {
-				_, last := c.getProcess(follower).storage.getPosition()
-				return last.Index > lastIndex || !c.getProcess(leader).GetState().IsLeader
-			})
+			testsupport.RequireNoError(t,
+				c.getProcess(leader).Propose(t.Context(), binary.BigEndian.AppendUint64(nil, id)))
+			testsupport.WaitUntil(t, testTimeout, "the follower has the entry, or the leader has stepped down",
+				func() bool {
+					_, last := c.getProcess(follower).storage.getPosition()
+					return last.Index > lastIndex || !c.getProcess(leader).GetState().IsLeader
+				})
 			stopAnswers := func() {}
-			if c.nodes[follower].isIsolated.Store(isLate); isLate {
+			c.nodes[follower].isIsolated.Store(isLate)
+			if isLate {
 				stopAnswers = c.answerOnlyPolls(follower, c.copyDirectory(follower))
 				c.stop(leader)
 				restarted = append(restarted, leader)
@@ -252,7 +265,8 @@ func TestLogThatMayHaveLostEntriesIsNotIntact(t *testing.T) {
 		},
 		"truncated": (*testCluster).tearLog,
 		"deleted": func(c *testCluster, index int) {
-			testsupport.RequireNoError(c.t, os.RemoveAll(filepath.Join(c.nodes[index].directory, backends[c.format].LogDirectory)))
+			testsupport.RequireNoError(c.t,
+				os.RemoveAll(filepath.Join(c.nodes[index].directory, backends[c.format].LogDirectory)))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -1,7 +1,7 @@
 package consensus
 
-// Two nodes may know a member under different addresses that both lead to it, so a difference is no reason for a refusal.
-// It is logged, on both ends, only while the two have no link.
+// Two nodes may know a member under different addresses that both lead to it, so a difference is no reason for a
+// refusal. It is logged, on both ends, only while the two have no link.
 
 const addressMismatchMessage = "a node is not at the address that its peer dials; " +
 	"start it at that address, or move it with `cutover member replace`, or correct the peer's --peers"
@@ -14,7 +14,7 @@ func (t *transport) getAddress(member Peer) string {
 	return member.Address
 }
 
-// checkDialerAddress returns welcome.ExpectedAddress for a greeting that this node has accepted.
+// checkDialerAddress returns handshake response.ExpectedAddress for a greeting that this node has accepted.
 func (t *transport) checkDialerAddress(greeting hello) string {
 	members := t.node.getMembers()
 	dialer := members.getPeer(greeting.From)
@@ -30,6 +30,7 @@ func (t *transport) checkDialerAddress(greeting hello) string {
 // logAddressMismatch says that the node called name is at address, and that peerName dials it at expected.
 func (t *transport) logAddressMismatch(other nodeID, name, address, peerName, expected string) {
 	t.addressLogs[min(other, maxMemberID)].Do(func() {
-		t.node.logger.Warn(addressMismatchMessage, "member", name, "address", address, "peer", peerName, "dialed_address", expected)
+		t.node.logger.Warn(addressMismatchMessage, "member", name, "address", address, "peer", peerName,
+			"dialed_address", expected)
 	})
 }

@@ -77,16 +77,16 @@ func (n *Node) waitForDecision(ctx context.Context) (joinDecision, error) {
 	}
 }
 
-// waitForFloor polls again while there is no leader, because the floor may be an
+// waitForLowerBound polls again while there is no leader, because the lower bound may be an
 // uncommitted entry whose only holder has gone.
-func (n *Node) waitForFloor(ctx context.Context, floorReached <-chan struct{}) error {
+func (n *Node) waitForLowerBound(ctx context.Context, lowerBoundReached <-chan struct{}) error {
 	defer close(n.pollsEnded)
 	waiter := n.newWaitPublisher()
 	defer waiter.clearWait()
 	for {
 		var declared declaration
 		select {
-		case <-floorReached:
+		case <-lowerBoundReached:
 			return nil
 		case <-ctx.Done():
 			return ctx.Err()
@@ -101,7 +101,8 @@ func (n *Node) waitForFloor(ctx context.Context, floorReached <-chan struct{}) e
 		result := n.pollPeers(ctx, declared)
 		declared.sendResult(result.err)
 		waiter.publishWait(result)
-		if own := n.reporter.getReport().Identity; result.err == nil && result.decision.identity.Instance == own.Instance {
+		if own := n.reporter.getReport().Identity; result.err == nil &&
+			result.decision.identity.Instance == own.Instance {
 			n.reporter.addDeclarations(result.decision.declarations)
 			if err := n.updateIdentity(own); err != nil {
 				return err
@@ -162,15 +163,18 @@ func (n *Node) listPolled(members *Membership) (polled []Peer) {
 }
 
 // collectAnswers waits for every peer's answer or timeout, and returns the reports and refusals by name.
-func (n *Node) collectAnswers(ctx context.Context, members *Membership, peers []Peer, isProbe bool) map[string]welcome {
+func (n *Node) collectAnswers(
+	ctx context.Context, members *Membership, peers []Peer, isProbe bool,
+) map[string]handshakeResponse {
 	var (
 		group   sync.WaitGroup
 		mutex   sync.Mutex
-		answers = map[string]welcome{}
+		answers = map[string]handshakeResponse{}
 	)
 	for _, peer := range peers {
 		group.Go(func() {
-			connection, answer, err := n.transport.connectTo(ctx, members, peer, hello{Purpose: purposePoll, IsProbe: isProbe})
+			connection, answer, err := n.transport.connectTo(ctx, members, peer,
+				hello{Purpose: purposePoll, IsProbe: isProbe})
 			if err == nil {
 				connection.close()
 			} else if answer.Refusal == "" {
@@ -185,9 +189,10 @@ func (n *Node) collectAnswers(ctx context.Context, members *Membership, peers []
 	return answers
 }
 
-// chooseRecord returns the membership that a node without an instance takes from the answers of its configured peers, or nil.
-// Most of the record's voters among them must be of its instance, so that a wrong address does not lead into another cluster.
-func chooseRecord(configured *Membership, answers map[string]welcome) (chosen *memberRecord) {
+// chooseRecord returns the membership that a node without an instance takes from the answers of its configured peers,
+// or nil. Most of the record's voters among them must be of its instance, so that a wrong address does not lead into
+// another cluster.
+func chooseRecord(configured *Membership, answers map[string]handshakeResponse) (chosen *memberRecord) {
 	for _, answer := range answers {
 		record, balance := answer.Record, 0
 		if record == nil || chosen != nil && !chosen.Entry.isBefore(record.Entry) {
@@ -209,7 +214,9 @@ func chooseRecord(configured *Membership, answers map[string]welcome) (chosen *m
 	return chosen
 }
 
-func (n *Node) decideFromAnswers(members *Membership, answers map[string]welcome, declared declaration) (result pollResult) {
+func (n *Node) decideFromAnswers(
+	members *Membership, answers map[string]handshakeResponse, declared declaration,
+) (result pollResult) {
 	if n.getMembers() != members {
 		return pollResult{err: errMembersChanged}
 	}
@@ -219,7 +226,8 @@ func (n *Node) decideFromAnswers(members *Membership, answers map[string]welcome
 	for _, peer := range n.listPolled(members) {
 		answer, hasAnswered := answers[peer.Name]
 		if peer.ID != 0 && answer.Refusal != "" {
-			if hasAnswered, refusal = false, answer.Refusal; answer.Instance == 0 && members.isChanged() {
+			hasAnswered, refusal = false, answer.Refusal
+			if answer.Instance == 0 && members.isChanged() {
 				emptyCount++
 			}
 		}
@@ -233,30 +241,37 @@ func (n *Node) decideFromAnswers(members *Membership, answers map[string]welcome
 		}
 	}
 	for name, answer := range answers {
-		if answer.Record != nil && n.GetInstance() == 0 && !members.isChanged() && answer.Record.hasPeer(n.members.name) {
-			return pollResult{err: fmt.Errorf("%w: the members have changed according to %s, but most voters in --peers do not confirm that; "+
-				"check their addresses, and that they run and are not empty", errTooFewReports, name)}
+		if answer.Record != nil && n.GetInstance() == 0 && !members.isChanged() &&
+			answer.Record.hasPeer(n.members.name) {
+			return pollResult{err: fmt.Errorf(
+				"%w: the members have changed according to %s, but most voters in --peers do not confirm that; "+
+					"check their addresses, and that they run and are not empty", errTooFewReports, name)}
 		}
 	}
 	if mismatch := n.getGroupMismatch(); mismatch != nil && len(answers) == len(members.listPolled()) {
 		return pollResult{err: mismatch}
 	} else if mismatch != nil {
-		result.missing = slices.DeleteFunc(result.missing, func(name string) bool { return answers[name].Refusal != "" })
+		result.missing = slices.DeleteFunc(result.missing, func(name string) bool {
+			return answers[name].Refusal != ""
+		})
 		return pollResult{missing: result.missing,
-			err: fmt.Errorf("%w: unless a silent peer knows of a change of the membership, %v", errMembersMissing, mismatch), //nolint:errorlint // it is not certain yet
+			//nolint:errorlint // it is not certain yet
+			err: fmt.Errorf("%w: unless an unresponsive peer knows of a change of the membership, %v",
+				errMembersMissing, mismatch),
 		}
 	}
 	result.decision, result.err = decideJoin(members, n.reporter.getReport(), reports, len(result.missing), declared)
 	// An empty node takes a changed membership only from most of its voters, and refuses polls until then.
 	if errors.Is(result.err, errMembersMissing) && emptyCount > 0 {
-		if _, err := decideJoin(members, n.reporter.getReport(), reports, len(result.missing)-emptyCount, declared); errors.Is(err, errNeedsRestore) {
+		if _, err := decideJoin(members, n.reporter.getReport(), reports, len(result.missing)-emptyCount,
+			declared); errors.Is(err, errNeedsRestore) {
 			result.err = err
 		}
 	}
 	if errors.Is(result.err, errTooFewReports) && refusal != "" && n.GetInstance() == 0 && !members.isChanged() {
 		result.err = fmt.Errorf("%w; %s; a new member needs `%s`", result.err, refusal, AddCommand)
 	}
-	result.decision.isUnproven = result.decision.isUnproven && n.newRestartCommand != nil
+	result.decision.isUnverified = result.decision.isUnverified && n.newRestartCommand != nil
 	slices.Sort(result.missing)
 	if errors.Is(result.err, errNeedsRestore) {
 		result.err = fmt.Errorf("%w; %s", result.err, DescribeRestore(n.acceptsCopies))

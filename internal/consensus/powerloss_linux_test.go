@@ -30,7 +30,8 @@ func (c *testCluster) requireDurableReport(files *crashfs.FileSystem, index int)
 	term, vote := process.storage.term, process.storage.vote
 	process.storage.mutex.Unlock()
 	point := files.GetPoint()
-	store, err := OpenDisk(c.t.Context(), c.format, files.CutPower(point, crashfs.Loss{}).GetPath(c.peers[index].Name), slog.New(slog.DiscardHandler))
+	store, err := OpenDisk(c.t.Context(), c.format, files.CutPower(point, crashfs.Loss{}).GetPath(c.peers[index].Name),
+		slog.New(slog.DiscardHandler))
 	testsupport.RequireNoError(c.t, err)
 	stored, err := loadStoredState(store)
 	testsupport.RequireNoError(c.t, errors.Join(err, store.Close()))
@@ -38,10 +39,14 @@ func (c *testCluster) requireDurableReport(files *crashfs.FileSystem, index int)
 	if count := len(stored.entries); count > 0 {
 		last = getEntryID(stored.entries[count-1])
 	}
-	isIdentityLost := stored.identity.Instance != reported.Identity.Instance || reported.Identity.IsComplete && !stored.identity.IsComplete
-	if isIdentityLost || last.isBefore(reported.Last) || stored.term < term || stored.term == term && vote != 0 && stored.vote != vote {
-		c.t.Fatalf("%s the disk has identity %+v, last entry %+v and vote %d in term %d; the node had reported %+v and vote %d in term %d",
-			crashfs.DescribeLoss(point, crashfs.Loss{}), stored.identity, last, stored.vote, stored.term, reported, vote, term)
+	isIdentityLost := stored.identity.Instance != reported.Identity.Instance ||
+		reported.Identity.IsComplete && !stored.identity.IsComplete
+	if isIdentityLost || last.isBefore(reported.Last) || stored.term < term ||
+		stored.term == term && vote != 0 && stored.vote != vote {
+		c.t.Fatalf("%s the disk has identity %+v, last entry %+v and vote %d in term %d; the node had reported %+v "+
+			"and vote %d in term %d",
+			crashfs.DescribeLoss(point, crashfs.Loss{}), stored.identity, last, stored.vote, stored.term, reported,
+			vote, term)
 	}
 }
 
@@ -61,7 +66,9 @@ func TestPowerLossKeepsIdentityAndVotes(t *testing.T) {
 		// The node adopts the new term when it joins, and no later write may sync that for it.
 		c.nodes[stopped].isDiskStalled.Store(true)
 		process := c.start(stopped)
-		testsupport.WaitUntil(t, testTimeout, "the node adopts the term", func() bool { return process.reporter.getReport().Term >= term })
+		testsupport.WaitUntil(t, testTimeout, "the node adopts the term", func() bool {
+			return process.reporter.getReport().Term >= term
+		})
 		c.requireDurableReport(files, stopped)
 	})
 }
@@ -120,7 +127,8 @@ func TestFullDiskStopsNoNode(t *testing.T) {
 			full := c.waitForLeader()
 			disks[full].SetFreeBytes(0)
 			c.waitForLeader(full)
-			if process := c.getProcess(full); !process.disk.IsFull() || !strings.Contains(c.nodes[full].log.String(), "the disk is full") {
+			if process := c.getProcess(full); !process.disk.IsFull() ||
+				!strings.Contains(c.nodes[full].log.String(), "the disk is full") {
 				t.Fatal("the node does not report its full disk")
 			}
 			// A restart finds the disk still full, and the node then needs a checkpoint.
@@ -161,6 +169,8 @@ func TestCheckpointThatDoesNotFitIsWrittenLater(t *testing.T) {
 		process.RequestCheckpoint()
 		testsupport.WaitUntil(t, testTimeout, "the checkpoint is refused", process.disk.IsFull)
 		files.SetFreeBytes(1 << 20)
-		testsupport.WaitUntil(t, testTimeout, "the checkpoint is written", func() bool { return process.GetState().CheckpointIndex > 0 })
+		testsupport.WaitUntil(t, testTimeout, "the checkpoint is written", func() bool {
+			return process.GetState().CheckpointIndex > 0
+		})
 	})
 }

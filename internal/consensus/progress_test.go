@@ -17,10 +17,10 @@ const ticksPerSecond = int(time.Second / tickInterval)
 type linkModel struct {
 	writtenPerSecond, capacityPerSecond uint64
 	// delayTicks pass before written bytes can be acknowledged.
-	delayTicks               int
-	minRoundTrip             time.Duration
-	lossPercent              int
-	isReceiverFull, isSilent bool
+	delayTicks                     int
+	minRoundTrip                   time.Duration
+	lossPercent                    int
+	isReceiverFull, isUnresponsive bool
 
 	sample    socket.Delivery
 	tickCount int
@@ -31,14 +31,16 @@ func (m *linkModel) advance(random *rand.Rand) socket.Delivery {
 	s, writtenPerTick := &m.sample, m.writtenPerSecond/uint64(ticksPerSecond)
 	m.tickCount++
 	s.WrittenBytes, s.MinRoundTrip, s.IsInFlight = s.WrittenBytes+writtenPerTick, m.minRoundTrip, !m.isReceiverFull
-	deliveredBytes := min(writtenPerTick*uint64(max(m.tickCount-m.delayTicks, 0))-s.AcknowledgedBytes, m.capacityPerSecond/uint64(ticksPerSecond))
+	deliveredBytes := min(writtenPerTick*uint64(max(m.tickCount-m.delayTicks, 0))-s.AcknowledgedBytes,
+		m.capacityPerSecond/uint64(ticksPerSecond))
 	s.AcknowledgedBytes += deliveredBytes
 	for range deliveredBytes / segmentBytes {
-		if s.SentCount++; random.IntN(100) < m.lossPercent {
+		s.SentCount++
+		if random.IntN(100) < m.lossPercent {
 			s.LostCount++
 		}
 	}
-	if m.isSilent {
+	if m.isUnresponsive {
 		s.IdleTime += tickInterval
 	}
 	if m.isReceiverFull {
@@ -54,42 +56,77 @@ func TestOnlyAFaultyLinkIsLate(t *testing.T) {
 		// expectedTime is the latest time at which the link becomes late, or 0 if it never does.
 		expectedTime time.Duration
 	}{
-		"healthy":                {linkModel{writtenPerSecond: load, capacityPerSecond: fast}, 0},
-		"delayed ACKs":           {linkModel{writtenPerSecond: load, capacityPerSecond: fast, delayTicks: 3}, 0},
-		"distant peer":           {linkModel{writtenPerSecond: load, capacityPerSecond: fast, delayTicks: 20, minRoundTrip: 300 * time.Millisecond}, 0},
+		"healthy":      {linkModel{writtenPerSecond: load, capacityPerSecond: fast}, 0},
+		"delayed ACKs": {linkModel{writtenPerSecond: load, capacityPerSecond: fast, delayTicks: 3}, 0},
+		"distant peer": {
+			linkModel{
+				writtenPerSecond: load, capacityPerSecond: fast, delayTicks: 20, minRoundTrip: 300 * time.Millisecond,
+			}, 0,
+		},
 		"draining backlog":       {linkModel{writtenPerSecond: 100 << 20, capacityPerSecond: 2 << 20}, 0},
 		"peer without CPU":       {linkModel{writtenPerSecond: load, isReceiverFull: true}, 0},
-		"partition":              {linkModel{writtenPerSecond: load, isSilent: true}, 0},
+		"partition":              {linkModel{writtenPerSecond: load, isUnresponsive: true}, 0},
 		"3% loss":                {linkModel{writtenPerSecond: load, capacityPerSecond: fast, lossPercent: 3}, 0},
 		"loss of a busy network": {linkModel{writtenPerSecond: 7 << 20, capacityPerSecond: fast, lossPercent: 20}, 0},
-		"20% loss":               {linkModel{writtenPerSecond: load, capacityPerSecond: fast, lossPercent: 20}, time.Second},
-		"wrong MTU":              {linkModel{writtenPerSecond: 10 << 10}, 450 * time.Millisecond},
-		"250 kbit/s":             {linkModel{writtenPerSecond: load, capacityPerSecond: 31 << 10}, 700 * time.Millisecond},
+		"20% loss": {
+			linkModel{writtenPerSecond: load, capacityPerSecond: fast, lossPercent: 20}, time.Second,
+		},
+		"wrong MTU": {linkModel{writtenPerSecond: 10 << 10}, 450 * time.Millisecond},
+		"250 kbit/s": {
+			linkModel{writtenPerSecond: load, capacityPerSecond: 31 << 10}, 700 * time.Millisecond,
+		},
 	} {
 		var record peerProgress
 		var lateTime time.Duration
 		random := rand.New(rand.NewPCG(1, 1))
 		for tickCount := 1; tickCount < 60*ticksPerSecond && lateTime == 0; tickCount++ {
-			if record.recordDelivery(test.link.advance(random), test.link.sample.IdleTime); record.isLinkLate() {
+			record.recordDelivery(test.link.advance(random), streamSample{}, test.link.sample.IdleTime)
+			if record.isLinkLate() {
 				lateTime = time.Duration(tickCount) * tickInterval
 			}
 		}
 		if lateTime > test.expectedTime || lateTime == 0 && test.expectedTime != 0 {
-			t.Errorf("%s: the link became late after %v, expected at most %v, where 0 means never", name, lateTime, test.expectedTime)
+			t.Errorf("%s: the link became late after %v, expected at most %v, where 0 means never", name, lateTime,
+				test.expectedTime)
+		}
+	}
+}
+
+func TestOnlyASlowPathMakesAnnouncedBytesLate(t *testing.T) {
+	const load = 200 << 10
+	for name, test := range map[string]struct {
+		link   linkModel
+		isLate bool
+	}{
+		"healthy":              {linkModel{writtenPerSecond: load, capacityPerSecond: 1 << 30, delayTicks: 3}, false},
+		"draining backlog":     {linkModel{writtenPerSecond: 100 << 20, capacityPerSecond: 2 << 20}, false},
+		"receiver without CPU": {linkModel{writtenPerSecond: load, isReceiverFull: true}, false},
+		"250 kbit/s":           {linkModel{writtenPerSecond: load, capacityPerSecond: 31 << 10}, true},
+	} {
+		var record peerProgress
+		for range ticksPerSecond {
+			sent := test.link.advance(rand.New(rand.NewPCG(1, 1)))
+			arrival := streamSample{sent.WrittenBytes, sent.AcknowledgedBytes, test.link.isReceiverFull}
+			record.recordDelivery(socket.Delivery{}, arrival, 0)
+		}
+		if record.isLinkLate() != test.isLate {
+			t.Errorf("%s: the lateness is %v after 1s, expected isLinkLate %v", name, record.lateness, test.isLate)
 		}
 	}
 }
 
 func TestLinkStaysLateForTheHoldTime(t *testing.T) {
-	for faultTime, expected := range map[time.Duration]time.Duration{300 * time.Millisecond: 0, 450 * time.Millisecond: holdTime, time.Minute: holdTime} {
+	for faultTime, expected := range map[time.Duration]time.Duration{
+		300 * time.Millisecond: 0, 450 * time.Millisecond: holdTime, time.Minute: holdTime,
+	} {
 		var record peerProgress
 		for range faultTime / tickInterval {
-			record.recordDelivery(socket.Delivery{AcknowledgedBytes: 5000, WrittenBytes: 9000}, 0)
+			record.recordDelivery(socket.Delivery{AcknowledgedBytes: 5000, WrittenBytes: 9000}, streamSample{}, 0)
 		}
 		var actual time.Duration
 		// The connection is replaced.
 		for ; record.isLinkLate(); actual += tickInterval {
-			record.recordDelivery(socket.Delivery{AcknowledgedBytes: 100, WrittenBytes: 100}, 0)
+			record.recordDelivery(socket.Delivery{AcknowledgedBytes: 100, WrittenBytes: 100}, streamSample{}, 0)
 		}
 		if (actual - expected).Abs() > tickInterval {
 			t.Errorf("after a fault of %v the link stayed late for %v, expected %v", faultTime, actual, expected)
@@ -124,7 +161,7 @@ func (m *progressModel) runTicks(tickCount int) {
 				if m.isBlocked != nil && m.isBlocked(id, peer) {
 					sample.WrittenBytes = 1
 				}
-				record.recordDelivery(sample, 0)
+				record.recordDelivery(sample, streamSample{}, 0)
 				m.tables[peer].getRecord(id)
 				record.isConnected, record.report, record.delay = true, m.tables[peer].getReport(id), m.delays[peer]
 			}
@@ -160,12 +197,16 @@ func TestOnlyTheNodeAtFaultIsDegraded(t *testing.T) {
 		m.delays = [...]time.Duration{0, time.Second, time.Second, time.Second, time.Second, time.Second}
 		m.runTicks(ticksPerSecond / 2)
 		degraded := m.listVoters(func(table *progressTable) bool { return table.isDegraded })
-		if abstaining := m.listVoters((*progressTable).mustAbstain); !slices.Equal(degraded, test.expected) || !slices.Equal(abstaining, test.expected) {
-			t.Errorf("%s: voters %v are degraded and %v abstain, expected %v", name, degraded, abstaining, test.expected)
+		if abstaining := m.listVoters((*progressTable).mustAbstain); !slices.Equal(degraded, test.expected) ||
+			!slices.Equal(abstaining, test.expected) {
+			t.Errorf("%s: voters %v are degraded and %v abstain, expected %v", name, degraded, abstaining,
+				test.expected)
 		}
 		rejecting := m.listVoters(func(table *progressTable) bool { return table.rejectedLeader == 1 })
-		if isLeaderFaulty := slices.Contains(test.expected, 1); isLeaderFaulty != m.tables[1].mustResign() || isLeaderFaulty && len(rejecting) < 3 || !isLeaderFaulty && len(rejecting) > 0 {
-			t.Errorf("%s: voters %v reject the leader, and its mustResign is %t", name, rejecting, m.tables[1].mustResign())
+		if isLeaderFaulty := slices.Contains(test.expected, 1); isLeaderFaulty != m.tables[1].mustResign() ||
+			isLeaderFaulty && len(rejecting) < 3 || !isLeaderFaulty && len(rejecting) > 0 {
+			t.Errorf("%s: voters %v reject the leader, and its mustResign is %t", name, rejecting,
+				m.tables[1].mustResign())
 		}
 	}
 }
@@ -176,7 +217,8 @@ func TestOnlyAMinorityLagsInApplying(t *testing.T) {
 		for index := range currentCount {
 			m.appliedIndexes[index+1] = 7
 		}
-		if m.runTicks(lagTicks); len(m.listVoters((*progressTable).isUnfit)) > 0 {
+		m.runTicks(lagTicks)
+		if len(m.listVoters((*progressTable).isUnfit)) > 0 {
 			t.Errorf("with %d current voters one lags within %d ticks", currentCount, lagTicks)
 		}
 		m.runTicks(2)
@@ -208,7 +250,8 @@ func (m *progressModel) mustResign(pause, runTime time.Duration, repeatCount int
 	for range repeatCount {
 		leader.recordStep(pause, m.delays[1])
 		for range runTime / tickInterval {
-			if m.runTicks(1); leader.mustResign() {
+			m.runTicks(1)
+			if leader.mustResign() {
 				return true
 			}
 			leader.recordStep(tickInterval, m.delays[1])
@@ -225,14 +268,22 @@ func TestOnlyLastingOutlierResigns(t *testing.T) {
 		repeatCount    int
 		expected       bool
 	}{
-		"an outlier":             {[]time.Duration{high, low, low, low, high}, 0, maxOutlierTime + 2*tickInterval, 1, true},
-		"a short delay":          {[]time.Duration{high, low, low, low, low}, 0, maxOutlierTime - tickInterval, 1, false},
-		"a late majority":        {[]time.Duration{high, low, low, high / 2, high}, 0, time.Minute, 1, false},
-		"an uneven overload":     {[]time.Duration{high, high / 5, high / 5, high / 5, high / 5}, 0, time.Minute, 1, false},
-		"throttled":              {nil, pause, 2 * tickInterval, 4, true},
-		"one long pause":         {nil, time.Minute, tickInterval, 1, false},
-		"occasional pauses":      {nil, pause, time.Second, 15, false},
-		"equally late followers": {[]time.Duration{0, pause / 2, pause / 2, pause / 2, pause / 2}, pause, 2 * tickInterval, 15, false},
+		"an outlier": {
+			[]time.Duration{high, low, low, low, high}, 0, maxOutlierTime + 2*tickInterval, 1, true,
+		},
+		"a short delay": {
+			[]time.Duration{high, low, low, low, low}, 0, maxOutlierTime - tickInterval, 1, false,
+		},
+		"a late majority": {[]time.Duration{high, low, low, high / 2, high}, 0, time.Minute, 1, false},
+		"an uneven overload": {
+			[]time.Duration{high, high / 5, high / 5, high / 5, high / 5}, 0, time.Minute, 1, false,
+		},
+		"throttled":         {nil, pause, 2 * tickInterval, 4, true},
+		"one long pause":    {nil, time.Minute, tickInterval, 1, false},
+		"occasional pauses": {nil, pause, time.Second, 15, false},
+		"equally late followers": {
+			[]time.Duration{0, pause / 2, pause / 2, pause / 2, pause / 2}, pause, 2 * tickInterval, 15, false,
+		},
 	} {
 		m := newProgressModel(nil)
 		copy(m.delays[1:], test.delays)
@@ -251,7 +302,9 @@ func TestLateLeaderHandsOverToTheFollowerWithTheLowestDelay(t *testing.T) {
 		c.getProcess((leader+offset)%3).SetDelay(delay, delay)
 	}
 	for index := range c.nodes {
-		testsupport.WaitUntil(t, testTimeout, "the shared slowness is known", func() bool { return c.getProcess(index).GetState().SharedSlowness == 20*time.Millisecond })
+		testsupport.WaitUntil(t, testTimeout, "the shared slowness is known", func() bool {
+			return c.getProcess(index).GetState().SharedSlowness == 20*time.Millisecond
+		})
 	}
 	if actual, expected := c.waitForLeader(leader), (leader+2)%3; actual != expected {
 		t.Errorf("node %s took over, expected %s", c.peers[actual].Name, c.peers[expected].Name)
@@ -268,8 +321,12 @@ func TestNodeThatDoesNotApplyIsLaggingAndHandsOver(t *testing.T) {
 		blocked.machine.mutex.Lock()
 		defer blocked.machine.mutex.Unlock()
 		c.write((leader+1)%3, 1)
-		testsupport.WaitUntil(t, testTimeout, "the node is lagging", func() bool { return blocked.GetState().IsLagging })
+		testsupport.WaitUntil(t, testTimeout, "the node is lagging", func() bool {
+			return blocked.GetState().IsLagging
+		})
 		c.waitForLeader(leader)
 	}()
-	testsupport.WaitUntil(t, testTimeout, "the node has caught up", func() bool { return !blocked.GetState().IsLagging })
+	testsupport.WaitUntil(t, testTimeout, "the node has caught up", func() bool {
+		return !blocked.GetState().IsLagging
+	})
 }

@@ -17,7 +17,7 @@ const (
 	purposeControl purpose = iota
 	// purposeData carries entries, acknowledgements, forwarded commands and reads.
 	purposeData
-	// purposePoll ends with the welcome.
+	// purposePoll ends with the handshake response.
 	purposePoll
 	// purposeCheckpoint continues with transferFrames from the acceptor.
 	purposeCheckpoint
@@ -50,8 +50,8 @@ type hello struct {
 	Address string `field:"52"`
 }
 
-// welcome is the acceptor's first frame.
-type welcome struct {
+// handshakeResponse is the acceptor's first frame.
+type handshakeResponse struct {
 	// Refusal names a mismatch that needs an operator.
 	Refusal string `field:"1"`
 	// IsJoining means that the acceptor answers only polls so far.
@@ -75,8 +75,8 @@ type welcome struct {
 
 // envelope is a frame of a control or data connection.
 type envelope struct {
-	Stamp   stamp        `field:"1"`
-	Message *peerMessage `field:"2"`
+	PeerHeader peerHeader   `field:"1"`
+	Message    *peerMessage `field:"2"`
 	// Commands are proposals for the leader.
 	Commands [][]byte `field:"3"`
 	// ReadRequest asks the leader for a read index; ReadReply and ReadIndex answer.
@@ -97,12 +97,13 @@ type envelope struct {
 	Delay time.Duration `field:"12"`
 	// Keepalive excludes all other fields.
 	Keepalive *keepalive `field:"13"`
-	// FinalCommit, in the messages of an election, is the last entry that the sender committed in a term that it has stopped leading.
+	// FinalCommit, in the messages of an election, is the last entry that the sender committed in a term that it has
+	// stopped leading.
 	FinalCommit *entryID `field:"14"`
 	// CanLead, in a heartbeat's response, is progressReport.CanLead, which release v0.2.0 sends and reads only here.
 	CanLead      bool             `field:"15"`
 	Declarations declarationTable `field:"16"`
-	// Members is the membership that Stamp names, unless the receiver is known to have it.
+	// Members is the membership that PeerHeader names, unless the receiver is known to have it.
 	Members *memberRecord  `field:"44"`
 	Change  *changeMessage `field:"45"`
 }
@@ -117,6 +118,8 @@ type keepalive struct {
 	Report *progressReport `field:"3"`
 	// Padding fills a packet between the leader and a follower, so that a wrong MTU shows under any load.
 	Padding []byte `field:"4"`
+	// DataBytes is, on a control connection, what the sender has written to its data connection.
+	DataBytes uint64 `field:"5"`
 }
 
 // peerMessage is the part of raftpb.Message that crosses the network.
@@ -152,8 +155,8 @@ type transferHeader struct {
 	SourceTerm uint64 `field:"2"`
 	Data       []byte `field:"3"`
 	ChunkCount uint64 `field:"4"`
-	// FreshStarts is checkpoint.freshStarts.
-	FreshStarts []entryID `field:"5"`
+	// ClockTermStarts is checkpoint.clockTermStarts.
+	ClockTermStarts []entryID `field:"5"`
 	// Members is at least as new as any membership up to ID.
 	Members *memberRecord `field:"6"`
 }
@@ -235,7 +238,9 @@ func (m *peerMessage) convertToRaft(from, to nodeID) *raftpb.Message {
 	if len(m.Entries) > 0 {
 		message.Entries = make([]*raftpb.Entry, len(m.Entries))
 		for position, entry := range m.Entries {
-			message.Entries[position] = &raftpb.Entry{Term: new(entry.Term), Index: new(m.Index + 1 + uint64(position)), Data: entry.Data}
+			message.Entries[position] = &raftpb.Entry{
+				Term: new(entry.Term), Index: new(m.Index + 1 + uint64(position)), Data: entry.Data,
+			}
 		}
 	}
 	return message

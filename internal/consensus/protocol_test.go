@@ -17,11 +17,15 @@ import (
 )
 
 var sampleEnvelopes = []envelope{
-	{Stamp: stamp{Boot: 1, PollCount: 2, Generation: 3, Echo: 4}, Commands: [][]byte{[]byte("a"), []byte("bc")}},
-	{Stamp: stamp{Boot: 1}, ReadReply: 5, ReadIndex: 6},
-	{Stamp: stamp{Boot: 1}, Message: &peerMessage{Type: raftpb.MsgApp, Term: 2, Index: 7, Entries: []peerEntry{{Term: 2, Data: []byte("x")}}}},
-	{Stamp: stamp{Boot: 1}, Message: &peerMessage{Type: raftpb.MsgSnap, Term: 2, LogTerm: 1, Index: 9}},
-	{Stamp: stamp{Boot: 1}, Message: &peerMessage{Type: raftpb.MsgHeartbeat, Term: 2, Context: []byte("12345678")}},
+	{PeerHeader: peerHeader{Boot: 1, PollCount: 2, Generation: 3, AcknowledgedGeneration: 4},
+		Commands: [][]byte{[]byte("a"), []byte("bc")}},
+	{PeerHeader: peerHeader{Boot: 1}, ReadReply: 5, ReadIndex: 6},
+	{PeerHeader: peerHeader{Boot: 1}, Message: &peerMessage{
+		Type: raftpb.MsgApp, Term: 2, Index: 7, Entries: []peerEntry{{Term: 2, Data: []byte("x")}},
+	}},
+	{PeerHeader: peerHeader{Boot: 1}, Message: &peerMessage{Type: raftpb.MsgSnap, Term: 2, LogTerm: 1, Index: 9}},
+	{PeerHeader: peerHeader{Boot: 1},
+		Message: &peerMessage{Type: raftpb.MsgHeartbeat, Term: 2, Context: []byte("12345678")}},
 }
 
 func encodeFrame(format codec.Format, frame any) []byte {
@@ -51,10 +55,13 @@ func TestEnvelopesRoundTripOnlyInTheirOwnFormat(t *testing.T) {
 
 func TestInvalidEnvelopesAreRefused(t *testing.T) {
 	for expected, sent := range map[string]envelope{
-		"no stamp":           {},
-		"no term":            {Stamp: stamp{Boot: 1}, Message: &peerMessage{Type: raftpb.MsgApp}},
-		"not part of":        {Stamp: stamp{Boot: 1}, Message: &peerMessage{Type: raftpb.MsgProp, Term: 1}},
-		"context of 3 bytes": {Stamp: stamp{Boot: 1}, Message: &peerMessage{Type: raftpb.MsgHeartbeatResp, Term: 1, Context: []byte("abc")}},
+		"no header":   {},
+		"no term":     {PeerHeader: peerHeader{Boot: 1}, Message: &peerMessage{Type: raftpb.MsgApp}},
+		"not part of": {PeerHeader: peerHeader{Boot: 1}, Message: &peerMessage{Type: raftpb.MsgProp, Term: 1}},
+		"context of 3 bytes": {
+			PeerHeader: peerHeader{Boot: 1},
+			Message:    &peerMessage{Type: raftpb.MsgHeartbeatResp, Term: 1, Context: []byte("abc")},
+		},
 	} {
 		_, err := readEnvelope(newReadingConnection(codec.V2, encodeFrame(codec.V2, &sent)))
 		if err == nil || !strings.Contains(err.Error(), expected) {
@@ -84,7 +91,8 @@ func FuzzEnvelope(f *testing.F) {
 		if err != nil || received.Message == nil {
 			return
 		}
-		if converted := convertFromRaft(received.Message.convertToRaft(1, 2)); !reflect.DeepEqual(converted, received.Message) {
+		if converted := convertFromRaft(received.Message.convertToRaft(1, 2)); !reflect.DeepEqual(converted,
+			received.Message) {
 			t.Fatalf("%+v became %+v", received.Message, converted)
 		}
 	})
@@ -97,7 +105,10 @@ func FuzzHandshake(f *testing.F) {
 	node.incarnations = newIncarnationTable(1, 2, time.Unix(0, 1))
 	acceptor := newTransport(node, Config{Cluster: "test"})
 	for _, isV1 := range []bool{true, false} {
-		greeting := hello{Cluster: "test", Members: node.getMembers().getNames(), From: 2, To: 1, Purpose: purposePoll, Boot: 5, Version: version.Current, Incarnations: []incarnation{0, 1}}
+		greeting := hello{
+			Cluster: "test", Members: node.getMembers().getNames(), From: 2, To: 1, Purpose: purposePoll, Boot: 5,
+			Version: version.Current, Incarnations: []incarnation{0, 1},
+		}
 		f.Add(isV1, append([]byte(getPreamble(selectFormat(isV1))), encodeFrame(selectFormat(isV1), &greeting)...))
 	}
 	f.Fuzz(func(t *testing.T, isV1 bool, data []byte) {
@@ -106,7 +117,8 @@ func FuzzHandshake(f *testing.F) {
 		if c.readPreamble() != nil || c.readFrame(&greeting, maxHandshakeBytes) != nil {
 			return
 		}
-		if answer := acceptor.decideWelcome(greeting); answer.Refusal == "" && (greeting.Cluster != "test" || greeting.From != 2 || greeting.To != 1 || greeting.Version < version.Oldest) {
+		if answer := acceptor.decideHandshakeResponse(greeting); answer.Refusal == "" && (greeting.Cluster != "test" ||
+			greeting.From != 2 || greeting.To != 1 || greeting.Version < version.Oldest) {
 			t.Fatalf("%+v was welcomed", greeting)
 		}
 	})

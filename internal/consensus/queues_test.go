@@ -37,7 +37,8 @@ func TestForwardedCommandsHaveBoundedSlack(t *testing.T) {
 	if count := len(queue.commands); count != forwardingSlack*maxQueuedCommands || !queue.isFull.Load() {
 		t.Fatalf("the queue holds %d commands, expected to be full with %d", count, forwardingSlack*maxQueuedCommands)
 	}
-	if queue.remove(len(queue.commands), time.Now()); queue.isFull.Load() {
+	queue.remove(len(queue.commands), time.Now())
+	if queue.isFull.Load() {
 		t.Fatal("an empty queue is full")
 	}
 }
@@ -67,10 +68,12 @@ func TestReadBatchWaitsForItsIndex(t *testing.T) {
 			return false
 		}
 	}
-	if queue.advance(4); isClosed(first) {
+	queue.advance(4)
+	if isClosed(first) {
 		t.Fatal("a batch for index 5 was released at index 4")
 	}
-	if queue.advance(5); !isClosed(first) || isClosed(second) {
+	queue.advance(5)
+	if !isClosed(first) || isClosed(second) {
 		t.Fatal("index 5 must release the sealed batch, and not the open one")
 	}
 }

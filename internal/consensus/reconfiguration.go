@@ -21,7 +21,9 @@ func ChangePeers(peers []Peer, change Peer) ([]Peer, error) {
 	members := Membership{memberRecord: memberRecord{Peers: peers}}
 	index := slices.IndexFunc(peers, func(peer Peer) bool { return peer.Name == change.Name })
 	if index < 0 {
-		owner := slices.IndexFunc(peers, func(peer Peer) bool { return peer.Address == change.Address && peer.Role != RoleRemoved })
+		owner := slices.IndexFunc(peers, func(peer Peer) bool {
+			return peer.Address == change.Address && peer.Role != RoleRemoved
+		})
 		switch change.ID = uint64(members.getTableSize() + 1); {
 		case change.Role != RoleLearner:
 			return nil, fmt.Errorf("%q is not among the members %q", change.Name, members.getNames())
@@ -30,22 +32,26 @@ func ChangePeers(peers []Peer, change Peer) ([]Peer, error) {
 		case owner >= 0:
 			return nil, fmt.Errorf("member %s has the peer address %s", peers[owner].Name, change.Address)
 		case nodeID(change.ID) > maxMemberID:
-			return nil, fmt.Errorf("the cluster has had %d members, which is the limit; migrate to a new cluster", maxMemberID)
+			return nil, fmt.Errorf("the cluster has had %d members, which is the limit; migrate to a new cluster",
+				maxMemberID)
 		}
 		return append(slices.Clone(peers), change), nil
 	}
 	peer := peers[index]
-	isNext := peer.Role == RoleLearner && change.Role == RoleVoter || peer.Role < RoleLeaving && change.Role == RoleLeaving ||
-		peer.Role == RoleLeaving && change.Role == RoleRemoved
+	isNext := peer.Role == RoleLearner && change.Role == RoleVoter ||
+		peer.Role < RoleLeaving && change.Role == RoleLeaving || peer.Role == RoleLeaving && change.Role == RoleRemoved
 	switch voterCount := len(members.listByRole(RoleVoter)); {
 	case peer.Role >= RoleLeaving && change.Role < RoleLeaving:
 		return nil, fmt.Errorf("member %s is %v, and a name is never used again; choose another", peer.Name, peer.Role)
 	case change.Address != "" && change.Address != peer.Address:
-		return nil, fmt.Errorf("member %s has the peer address %s, not %s; a member at a new address needs a new name", peer.Name, peer.Address, change.Address)
+		return nil, fmt.Errorf("member %s has the peer address %s, not %s; a member at a new address needs a new name",
+			peer.Name, peer.Address, change.Address)
 	case peer.Role != change.Role && !isNext:
-		return nil, fmt.Errorf("member %s has the role %v, which cannot change to %v", peer.Name, peer.Role, change.Role)
+		return nil, fmt.Errorf("member %s has the role %v, which cannot change to %v", peer.Name, peer.Role,
+			change.Role)
 	case peer.Role == RoleVoter && isNext && voterCount <= MinVoterCount:
-		return nil, fmt.Errorf("without %s the cluster would have %d of the %d voters that it needs; add nodes first", peer.Name, voterCount-1, MinVoterCount)
+		return nil, fmt.Errorf("without %s the cluster would have %d of the %d voters that it needs; add nodes first",
+			peer.Name, voterCount-1, MinVoterCount)
 	}
 	peers = slices.Clone(peers)
 	peers[index].Role = change.Role
@@ -69,7 +75,8 @@ func (r *replica) proposeMembers(instance instanceID, peers []Peer) error {
 	case status.RaftState != raft.StateLeader:
 		return errors.New("the leader has stepped down")
 	case r.table.getCommitted().Term != proposal.term || !r.isRestartSettled(proposal.term, status.GetCommit()):
-		// Until then the log may hold an earlier leader's record, and another node a rival one that could still be committed.
+		// Until then the log may hold an earlier leader's record, and another node a rival one that could still be
+		// committed.
 		return errors.New("the leader has just been elected")
 	case r.hasOldMembers() || r.proposal == proposal:
 		return errors.New("another change is in progress")
@@ -85,7 +92,8 @@ func (r *replica) proposeMembers(instance instanceID, peers []Peer) error {
 	return nil
 }
 
-// hasOldMembers reports whether the caller must send Raft's pending messages, and then call updateMembers and startGeneration.
+// hasOldMembers reports whether the caller must send Raft's pending messages, and then call updateMembers and
+// startGeneration.
 func (r *replica) hasOldMembers() bool { return r.members != r.table.current.Load() }
 
 // updateMembers gives Raft the membership in r.table.
@@ -115,7 +123,9 @@ func (r *replica) setMembers(members *Membership) {
 	r.liveness.detectors = growTable(r.liveness.detectors, members.getTableSize()+1)
 }
 
-func (s stamp) getMembersEntry() entryID { return entryID{Term: s.MembersTerm, Index: s.MembersIndex} }
+func (s peerHeader) getMembersEntry() entryID {
+	return entryID{Term: s.MembersTerm, Index: s.MembersIndex}
+}
 
 // getRecordFor returns envelope.Members for a message to peer.
 func (r *replica) getRecordFor(peer nodeID) *memberRecord {
@@ -126,7 +136,7 @@ func (r *replica) getRecordFor(peer nodeID) *memberRecord {
 }
 
 // admitsSender reports whether an envelope may be used, once its record has been adopted.
-func (r *replica) admitsSender(peer nodeID, received stamp) bool {
+func (r *replica) admitsSender(peer nodeID, received peerHeader) bool {
 	return slices.Contains(r.peers, peer) && !r.members.Entry.isBefore(received.getMembersEntry())
 }
 

@@ -23,7 +23,8 @@ type identity struct {
 	InitialCommand string `field:"4"`
 	// Owner is the node that last caught up on this disk, or 0. Copies of one directory have the same.
 	Owner nodeID `field:"5"`
-	// CopiedEnd is the end of the log when the disk last changed its Owner. This node has not accepted the entries up to it.
+	// CopiedEnd is the end of the log when the disk last changed its Owner. This node has not accepted the entries up
+	// to it.
 	CopiedEnd entryID `field:"6"`
 	// IsCopy is set from when disk.Store.IsCopy is found until the node has passed a read barrier.
 	IsCopy bool `field:"8"`
@@ -35,9 +36,9 @@ type report struct {
 	Term     uint64   `field:"2"`
 	Last     entryID  `field:"3"`
 	Boot     bootID   `field:"5"`
-	// CanVouch means that this process is proven, and that its log has reached the floor.
+	// CanVerify means that this process is verified, and that its log has reached the lower bound.
 	// The disk then holds everything that the node has ever acknowledged.
-	CanVouch bool `field:"6"`
+	CanVerify bool `field:"6"`
 	// Accepted lists the last accepted entry of each recent term; see recordAcceptance.
 	Accepted []entryID `field:"8"`
 	// HasAcceptedField is always true. A build of feature version 3 ignores Accepted without it.
@@ -55,12 +56,13 @@ type joinDecision struct {
 	identity identity
 	// term is the highest reported term. The node must not vote in it.
 	term uint64
-	// floor is the most current reported log.
-	floor entryID
+	// lowerBound is the most current reported log.
+	lowerBound entryID
 	// isCreation means that no disk of the cluster has ever held an entry.
 	isCreation bool
-	// isUnproven means that too few peers can vouch, so that floor lacks any committed entry that every disk has lost.
-	isUnproven bool
+	// isUnverified means that too few peers can verify the log, so that lowerBound lacks any committed entry that every
+	// disk has lost.
+	isUnverified bool
 	// isFromCopies is Restart.IsFromCopies.
 	isFromCopies bool
 	// boots lists the processes that answered.
@@ -95,10 +97,13 @@ var (
 // decideJoin decides from the answers to one poll whether the node with the report own can join the cluster
 // of members. missingCount is the number of peers that were asked, and have neither answered nor been declared.
 //
-// No disk is trusted to be current, and a committed entry must survive while one disk holds it. So the floor must cover
-// either every voter's disk, or enough peers that can vouch to intersect every quorum. Nothing less suffices: the members that
-// cannot vouch are then a quorum, which may have committed an entry that only a silent one of them still holds.
-func decideJoin(members *Membership, own report, answers map[nodeID]report, missingCount int, declared declaration) (joinDecision, error) {
+// No disk is trusted to be current, and a committed entry must survive while one disk holds it. So the lower bound must
+// cover either every voter's disk, or enough peers that can verify the log to intersect every quorum. Nothing less
+// suffices: the members that cannot verify the log are then a quorum, which may have committed an entry that only an
+// unresponsive one of them still holds.
+func decideJoin(
+	members *Membership, own report, answers map[nodeID]report, missingCount int, declared declaration,
+) (joinDecision, error) {
 	self, size := members.self, len(members.voters)
 	if members.getPeer(self).Role >= RoleLeaving {
 		return joinDecision{}, ErrRemoved
@@ -119,7 +124,8 @@ func decideJoin(members *Membership, own report, answers map[nodeID]report, miss
 	// logs holds the voters' disks that count. The others are as good as empty.
 	var logs []report
 	if own.Identity.Instance == instance {
-		if decision.declarations = own.Declarations; members.isVoter(self) {
+		decision.declarations = own.Declarations
+		if members.isVoter(self) {
 			logs = append(logs, own)
 		}
 	} else {
@@ -135,7 +141,7 @@ func decideJoin(members *Membership, own report, answers map[nodeID]report, miss
 	if own.Last.Index > 0 && decision.declarations.isMissedBy(self, own.Declarations) {
 		return joinDecision{}, errDeclaredDestroyed
 	}
-	voucherCount := 0
+	verifierCount := 0
 	for _, peer := range slices.Sorted(maps.Keys(answers)) {
 		other := answers[peer]
 		if other.Identity.Instance != instance || decision.declarations.isMissedBy(peer, other.Declarations) {
@@ -145,20 +151,20 @@ func decideJoin(members *Membership, own report, answers map[nodeID]report, miss
 		if !members.isVoter(peer) {
 			continue // It cannot lead, so the voters could never reach an entry that only it holds.
 		}
-		if other.CanVouch && other.Identity.IsComplete {
-			voucherCount++
+		if other.CanVerify && other.Identity.IsComplete {
+			verifierCount++
 		}
 		decision.identity.InitialCommand = cmp.Or(decision.identity.InitialCommand, other.Identity.InitialCommand)
-		logs, decision.floor = append(logs, other), getLaterEntry(decision.floor, other.Last)
+		logs, decision.lowerBound = append(logs, other), getLaterEntry(decision.lowerBound, other.Last)
 	}
 	requiredCount := getRequiredCount(members)
 	decision.isCreation = isUnused && missingCount == 0
-	decision.isUnproven = voucherCount < requiredCount && !decision.isCreation
-	decision.isFromCopies = decision.isUnproven && countOriginals(logs) < requiredCount
+	decision.isUnverified = verifierCount < requiredCount && !decision.isCreation
+	decision.isFromCopies = decision.isUnverified && countOriginals(logs) < requiredCount
 	decision.committed = findCommittedEntry(size, members.Entry, logs)
 	decision.declarations = decision.declarations.withDeclaration(declared)
 	switch completeCount := countComplete(logs, instance); {
-	case voucherCount >= requiredCount, missingCount == 0 && completeCount >= requiredCount:
+	case verifierCount >= requiredCount, missingCount == 0 && completeCount >= requiredCount:
 		// The complete disks intersect every quorum, so no committed entry is known to be lost.
 		return decision, nil
 	case decision.isCreation && (instance != 0 || self == members.voters[0]):
@@ -173,11 +179,11 @@ func decideJoin(members *Membership, own report, answers map[nodeID]report, miss
 	return joinDecision{}, errMembersMissing
 }
 
-// getRequiredCount returns how many voters of members must vouch for a starting node, or else have complete disks.
+// getRequiredCount returns how many voters of members must verify a starting node, or else have complete disks.
 //
-// The node may have answered under the previous membership, or under a next one of which no voucher knows yet. A majority
-// intersects the quorums of both, because each differs in one voter; it also shows that no later one is committed.
-// Half of an even number suffices before any change, because the first record keeps the voters.
+// The node may have answered under the previous membership, or under a next one of which no verifier knows yet. A
+// majority intersects the quorums of both, because each differs in one voter; it also shows that no later one is
+// committed. Half of an even number suffices before any change, because the first record keeps the voters.
 func getRequiredCount(members *Membership) int {
 	if members.isChanged() {
 		return members.getQuorumSize()

@@ -38,16 +38,17 @@ func (c *testCluster) restoreDirectory(index int, backup string) {
 func (c *testCluster) rewriteLog(index int, change func(data []byte) []byte) {
 	var newestPath string
 	var newestData []byte
-	testsupport.RequireNoError(c.t, filepath.WalkDir(c.nodes[index].directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+	testsupport.RequireNoError(c.t,
+		filepath.WalkDir(c.nodes[index].directory, func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() {
+				return err
+			}
+			data, err := os.ReadFile(path)
+			if bytes.Contains(data, []byte(commandMarker)) {
+				newestPath, newestData = path, data
+			}
 			return err
-		}
-		data, err := os.ReadFile(path)
-		if bytes.Contains(data, []byte(commandMarker)) {
-			newestPath, newestData = path, data
-		}
-		return err
-	}))
+		}))
 	testsupport.RequireNoError(c.t, os.WriteFile(newestPath, change(newestData), 0o600))
 }
 
@@ -76,7 +77,8 @@ func (c *testCluster) saveInvalidCheckpoint(index int) {
 		if err != nil {
 			return err
 		}
-		return saveCheckpoint(store, checkpoint{id: getEntryID(stored.entries[0]), root: disk.Root{Data: []byte("garbage")}})
+		return saveCheckpoint(store,
+			checkpoint{id: getEntryID(stored.entries[0]), root: disk.Root{Data: []byte("garbage")}})
 	})
 }
 
@@ -175,7 +177,8 @@ func TestDamagedNodeDoesNotElectStalePeer(t *testing.T) {
 			c.stop(stale)
 			c.write(holder, 10)
 			c.stopAll()
-			if c.restoreDirectory(damaged, backup); isErased {
+			c.restoreDirectory(damaged, backup)
+			if isErased {
 				c.eraseDirectory(damaged)
 			}
 			c.start(damaged)
@@ -268,7 +271,9 @@ func TestEarlierInstanceCannotJoin(t *testing.T) {
 }
 
 func TestOnlyCopyIsNeverErased(t *testing.T) {
-	for name, damage := range map[string]func(*testCluster, int){"log": (*testCluster).corruptLog, "checkpoint": (*testCluster).saveInvalidCheckpoint} {
+	for name, damage := range map[string]func(*testCluster, int){
+		"log": (*testCluster).corruptLog, "checkpoint": (*testCluster).saveInvalidCheckpoint,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newTestCluster(t, codec.V2, 1)
@@ -318,7 +323,8 @@ func TestInterruptedSnapshotInstallation(t *testing.T) {
 		return saveCheckpoint(store, checkpoint{id: entryID{Term: 7, Index: 5}, root: disk.Root{Data: []byte("list")}})
 	})
 	c.startAll()
-	if state, ids := c.getProcess(0).GetState(), c.getProcess(0).machine.getIDs(); state.Term != 8 || state.AppliedIndex != 6 || len(ids) != 0 {
+	if state, ids := c.getProcess(0).GetState(), c.getProcess(0).machine.getIDs(); state.Term != 8 ||
+		state.AppliedIndex != 6 || len(ids) != 0 {
 		t.Fatalf("state %+v with commands %v, expected term 8, index 6 and no commands", state, ids)
 	}
 }

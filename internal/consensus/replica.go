@@ -25,28 +25,28 @@ const (
 // bootID names one run of a node's process.
 type bootID uint64
 
-// stamp accompanies every message, so that no quorum is formed from a vote or
+// peerHeader accompanies every message, so that no quorum is formed from a vote or
 // acknowledgement that its sender may since have lost.
 //
 // A restarted node polls enough peers to intersect every quorum. A member of
 // that intersection either answered a candidate or leader before the poll, and
 // then reported so, or answers after it with a higher PollCount. The receiver
 // then starts a new generation: it discards the answers that it has, and accepts
-// only those that echo the new generation, which a dead process cannot.
-type stamp struct {
+// only those that acknowledge the new generation, which a dead process cannot.
+type peerHeader struct {
 	Boot bootID `field:"1"`
 	// PollCount is the number of restarted peers that have polled this process.
 	PollCount uint64 `field:"2"`
 	// Generation is the sender's generation.
 	Generation uint64 `field:"3"`
-	// Echo is the receiver's generation as the sender last saw it.
-	Echo uint64 `field:"4"`
-	// IsUnproven means that the sender's disk may be old; see restartRecord.
-	IsUnproven bool `field:"5"`
+	// AcknowledgedGeneration is the receiver's generation as the sender last saw it.
+	AcknowledgedGeneration uint64 `field:"4"`
+	// IsUnverified means that the sender's disk may be old; see restartRecord.
+	IsUnverified bool `field:"5"`
 	// CommittedIndex and CommittedTerm name the last entry that a recovering sender knows to be in every history.
 	CommittedIndex uint64 `field:"6"`
 	CommittedTerm  uint64 `field:"7"`
-	// IsFromCopies is the sender's joinDecision.isFromCopies, while it IsUnproven.
+	// IsFromCopies is the sender's joinDecision.isFromCopies, while it IsUnverified.
 	IsFromCopies bool `field:"8"`
 	// MembersIndex and MembersTerm are memberRecord.Entry of the sender's membership.
 	MembersIndex uint64 `field:"9"`
@@ -67,18 +67,18 @@ type replica struct {
 	// others lists the other voters, and peers the other voters and learners.
 	others, peers []nodeID
 
-	// own is this node's stamp, without Echo; seen holds each peer's newest.
-	own  stamp
-	seen map[nodeID]stamp
-	// unprovenGeneration is the first generation whose stamps all had IsUnproven.
-	unprovenGeneration uint64
-	// getClockTerm returns the lower bound of a fresh term.
+	// own is this node's peerHeader, without AcknowledgedGeneration; seen holds each peer's newest.
+	own  peerHeader
+	seen map[nodeID]peerHeader
+	// unverifiedGeneration is the first generation whose peerHeaders all had IsUnverified.
+	unverifiedGeneration uint64
+	// getClockTerm returns the lower bound of a clock-derived term.
 	getClockTerm func() uint64
 
-	// floor is the most current log that the poll reported. While isBehind, this
+	// lowerBound is the most current log that the poll reported. While isBehind, this
 	// node's log may lack entries that it once acknowledged.
-	floor    entryID
-	isBehind bool
+	lowerBound entryID
+	isBehind   bool
 	// isIncomplete means that the disk is known to have been emptied.
 	isIncomplete bool
 	// isAbstaining means that this node is too slow to lead.
@@ -93,7 +93,8 @@ type replica struct {
 	voteRequests []*raftpb.Message
 	grants       map[nodeID]*raftpb.Message
 
-	// ledTerm is the last term that this process has led, and finalCommit the latest envelope.FinalCommit of any member.
+	// ledTerm is the last term that this process has led, and finalCommit the latest envelope.FinalCommit of any
+	// member.
 	ledTerm     uint64
 	finalCommit entryID
 
@@ -102,7 +103,10 @@ type replica struct {
 	liveness liveness
 }
 
-func newReplica(table *memberTable, storage *logStorage, own stamp, decision joinDecision, getClockTerm func() uint64, logger *slog.Logger) (*replica, error) {
+func newReplica(
+	table *memberTable, storage *logStorage, own peerHeader, decision joinDecision, getClockTerm func() uint64,
+	logger *slog.Logger,
+) (*replica, error) {
 	members := table.current.Load()
 	rawNode, err := raft.NewRawNode(&raft.Config{
 		ID:                        uint64(members.self),
@@ -130,67 +134,69 @@ func newReplica(table *memberTable, storage *logStorage, own stamp, decision joi
 		self:         members.self,
 		table:        table,
 		own:          own,
-		seen:         map[nodeID]stamp{},
-		floor:        decision.floor,
+		seen:         map[nodeID]peerHeader{},
+		lowerBound:   decision.lowerBound,
 		isBehind:     true,
 		isIncomplete: !decision.identity.IsComplete,
 		grants:       map[nodeID]*raftpb.Message{},
 		getClockTerm: getClockTerm,
 	}
 	r.setMembers(members)
-	r.own.IsUnproven, r.unprovenGeneration, r.restart.polled = decision.isUnproven, own.Generation, decision.boots
+	r.own.IsUnverified, r.unverifiedGeneration, r.restart.polled = decision.isUnverified, own.Generation, decision.boots
 	r.own.IsFromCopies = decision.isFromCopies
 	r.recordProof(decision.committed)
 	_, last := storage.getPosition()
-	r.checkFloor(last)
+	r.checkLowerBound(last)
 	return r, nil
 }
 
-// checkFloor ends the restrictions on voting once the durable log, which ends
-// at last, has reached the floor.
-func (r *replica) checkFloor(last entryID) {
-	r.isBehind = r.isBehind && last.isBefore(r.floor)
+// checkLowerBound ends the restrictions on voting once the durable log, which ends
+// at last, has reached the lower bound.
+func (r *replica) checkLowerBound(last entryID) {
+	r.isBehind = r.isBehind && last.isBefore(r.lowerBound)
 }
 
-// replaceFloor applies a repeated poll. A lower floor for which too few peers vouch may lack committed
-// entries, and makes the node unproven. If it returns true, that has happened, and the caller next calls startGeneration.
-func (r *replica) replaceFloor(decision joinDecision) (becameUnproven bool) {
+// replaceLowerBound applies a repeated poll. A smaller lower bound that too few peers verify may lack committed
+// entries, and makes the node unverified. If it returns true, that has happened, and the caller next calls
+// startGeneration.
+func (r *replica) replaceLowerBound(decision joinDecision) (becameUnverified bool) {
 	if !r.isBehind {
 		return false
 	}
-	becameUnproven = decision.isUnproven && !r.own.IsUnproven && decision.floor.isBefore(r.floor)
-	if becameUnproven {
-		r.own.IsUnproven, r.unprovenGeneration = true, r.own.Generation+1
+	becameUnverified = decision.isUnverified && !r.own.IsUnverified && decision.lowerBound.isBefore(r.lowerBound)
+	if becameUnverified {
+		r.own.IsUnverified, r.unverifiedGeneration = true, r.own.Generation+1
 	}
-	if r.floor = decision.floor; r.floor.isBefore(r.own.getCommittedEntry()) {
+	r.lowerBound = decision.lowerBound
+	if r.lowerBound.isBefore(r.own.getCommittedEntry()) {
 		r.own.CommittedTerm, r.own.CommittedIndex = 0, 0
 	}
 	r.recordProof(decision.committed)
-	return becameUnproven
+	return becameUnverified
 }
 
 func (r *replica) canCampaign() bool {
 	return r.members.isVoter(r.self) && !r.isBehind && !r.isAbstaining
 }
 
-// getStamp returns the stamp for a message to peer. pollCount must be read
+// getPeerHeader returns the peerHeader for a message to peer. pollCount must be read
 // after the state that the message acknowledges became visible to polls.
-func (r *replica) getStamp(peer nodeID, pollCount uint64) stamp {
+func (r *replica) getPeerHeader(peer nodeID, pollCount uint64) peerHeader {
 	sent := r.own
-	sent.PollCount, sent.Echo = pollCount, r.seen[peer].Generation
+	sent.PollCount, sent.AcknowledgedGeneration = pollCount, r.seen[peer].Generation
 	return sent
 }
 
-// showsRestart reports whether a stamp from peer reveals that some node has restarted.
-func (r *replica) showsRestart(peer nodeID, received stamp) bool {
+// showsRestart reports whether a peerHeader from peer reveals that some node has restarted.
+func (r *replica) showsRestart(peer nodeID, received peerHeader) bool {
 	known := r.seen[peer]
 	return received.Boot != known.Boot || received.PollCount > known.PollCount
 }
 
-// recordStamp notes a stamp from peer. If it showsRestart, the caller first
+// recordPeerHeader notes a peerHeader from peer. If it showsRestart, the caller first
 // sends Raft's pending messages, which belong to the old generation, and
 // afterwards calls startGeneration.
-func (r *replica) recordStamp(peer nodeID, received stamp) {
+func (r *replica) recordPeerHeader(peer nodeID, received peerHeader) {
 	if known := r.seen[peer]; known.Boot == received.Boot {
 		// The two connections from a peer are not ordered with each other.
 		received.PollCount = max(received.PollCount, known.PollCount)
@@ -208,23 +214,26 @@ func (r *replica) startGeneration() []*raftpb.Message {
 	case raft.StateLeader:
 		r.resetProgress()
 	case raft.StateCandidate:
-		return slices.DeleteFunc(slices.Clone(r.voteRequests), func(request *raftpb.Message) bool { return !r.members.isVoter(nodeID(request.GetTo())) })
+		return slices.DeleteFunc(slices.Clone(r.voteRequests), func(request *raftpb.Message) bool {
+			return !r.members.isVoter(nodeID(request.GetTo()))
+		})
 	}
 	return nil
 }
 
-// stepPeer delivers a peer's message, whose stamp had the given echo.
-func (r *replica) stepPeer(message *raftpb.Message, echo uint64) {
+// stepPeer delivers a peer's message, whose peerHeader had the given AcknowledgedGeneration.
+func (r *replica) stepPeer(message *raftpb.Message, acknowledgedGeneration uint64) {
 	r.liveness.recordMessage(message)
-	isCurrent := echo == r.own.Generation
+	isCurrent := acknowledgedGeneration == r.own.Generation
 	switch message.GetType() {
 	case raftpb.MsgAppResp, raftpb.MsgVoteResp:
 		if !isCurrent {
 			return
 		}
 	case raftpb.MsgApp:
-		if r.own.IsUnproven && (echo < r.unprovenGeneration || echo > r.own.Generation) {
-			return // The leader does not know yet that it needs a fresh term.
+		if r.own.IsUnverified &&
+			(acknowledgedGeneration < r.unverifiedGeneration || acknowledgedGeneration > r.own.Generation) {
+			return // The leader does not know yet that it needs a clock-derived term.
 		}
 	case raftpb.MsgHeartbeat:
 		if !isCurrent {
@@ -233,7 +242,7 @@ func (r *replica) stepPeer(message *raftpb.Message, echo uint64) {
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		candidate := entryID{Term: message.GetLogTerm(), Index: message.GetIndex()}
-		if r.isBehind && (r.isIncomplete || candidate.isBefore(r.floor)) {
+		if r.isBehind && (r.isIncomplete || candidate.isBefore(r.lowerBound)) {
 			return
 		}
 	case raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
@@ -256,7 +265,9 @@ func (r *replica) answerRepeatedProbe(message *raftpb.Message, commitIndex uint6
 		message.GetTerm() != r.raft.BasicStatus().GetTerm() {
 		return nil
 	}
-	return &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: message.To, To: message.From, Term: message.Term, Index: new(commitIndex)}
+	return &raftpb.Message{
+		Type: raftpb.MsgAppResp.Enum(), From: message.To, To: message.From, Term: message.Term, Index: new(commitIndex),
+	}
 }
 
 // acceptWrite puts the contents of one of Raft's storage messages in memory, and tells Raft that they are stored.
@@ -300,9 +311,9 @@ func (r *replica) step(message *raftpb.Message) {
 	if r.grants[r.self] == nil || len(r.grants) < r.members.getQuorumSize() {
 		return
 	}
-	if r.needsFreshTerm(status.GetTerm()) {
+	if r.needsClockTerm(status.GetTerm()) {
 		// Raft would append an empty entry at once, in a term that a lost history may have used.
-		r.campaignInFreshTerm()
+		r.campaignInClockTerm()
 		return
 	}
 	if r.isRestartDue(status.GetTerm()) {
@@ -318,7 +329,7 @@ func (r *replica) step(message *raftpb.Message) {
 func (r *replica) admitOutgoing(message *raftpb.Message) bool {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgSnap:
-		if r.needsFreshTerm(message.GetTerm()) {
+		if r.needsClockTerm(message.GetTerm()) {
 			return false
 		}
 	case raftpb.MsgPreVote:

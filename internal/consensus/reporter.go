@@ -12,10 +12,10 @@ type reporter struct {
 	boot    bootID
 	storage *logStorage
 	members *memberTable
-	// pollCount is stamp.PollCount.
+	// pollCount is peerHeader.PollCount.
 	pollCount atomic.Uint64
-	// canVouch is report.CanVouch.
-	canVouch atomic.Bool
+	// canVerify is report.CanVerify.
+	canVerify atomic.Bool
 	// declarations is report.Declarations. It changes only under mutex.
 	declarations atomic.Pointer[declarationTable]
 
@@ -32,7 +32,7 @@ func newReporter(boot bootID, stored identity, storage *logStorage, members *mem
 }
 
 // answerPoll raises pollCount before it reads the log, so whatever this node
-// acknowledges is either in the report or stamped with the new count.
+// acknowledges is either in the report or sent with the new count.
 func (r *reporter) answerPoll(peer nodeID, boot bootID) report {
 	r.mutex.Lock()
 	if r.pollers[peer] != boot {
@@ -46,11 +46,12 @@ func (r *reporter) answerPoll(peer nodeID, boot bootID) report {
 func (r *reporter) getReport() report {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	canVouch := r.canVouch.Load() // before the log is read, so that the log has reached the floor
+	canVerify := r.canVerify.Load() // before the log is read, so that the log has reached the lower bound
 	term, last := r.storage.getPosition()
 	return report{
-		Identity: r.identity, Term: term, Last: last, Boot: r.boot, CanVouch: canVouch, Declarations: r.getDeclarations(),
-		Accepted: r.storage.listAccepted(), HasAcceptedField: true, Checkpoint: r.storage.getCheckpointID(),
+		Identity: r.identity, Term: term, Last: last, Boot: r.boot, CanVerify: canVerify,
+		Declarations: r.getDeclarations(),
+		Accepted:     r.storage.listAccepted(), HasAcceptedField: true, Checkpoint: r.storage.getCheckpointID(),
 		MembersEntry: r.members.current.Load().Entry,
 	}
 }

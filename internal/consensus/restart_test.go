@@ -33,10 +33,12 @@ func newRecordingCluster(t *testing.T, size int) *testCluster {
 
 // listRestarts returns the restart commands that a node has applied, and that were made after the command afterID.
 func (c *testCluster) listRestarts(index int, afterID uint64) []uint64 {
-	return slices.DeleteFunc(slices.Clone(c.getProcess(index).machine.getIDs()), func(id uint64) bool { return id <= restartIDBit|afterID })
+	return slices.DeleteFunc(slices.Clone(c.getProcess(index).machine.getIDs()), func(id uint64) bool {
+		return id <= restartIDBit|afterID
+	})
 }
 
-func TestCreationAndVouchedRestartsAreNotRecorded(t *testing.T) {
+func TestCreationAndVerifiedRestartsAreNotRecorded(t *testing.T) {
 	for _, size := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			c := newRecordingCluster(t, size)
@@ -77,7 +79,8 @@ func TestRestartOfAllNodesIsRecordedFirst(t *testing.T) {
 				c.stopAll()
 				startID := c.lastID.Add(1)
 				for index := range c.nodes {
-					testsupport.RequireNoError(t, c.start(index).Propose(t.Context(), binary.BigEndian.AppendUint64(nil, c.lastID.Add(1))))
+					testsupport.RequireNoError(t,
+						c.start(index).Propose(t.Context(), binary.BigEndian.AppendUint64(nil, c.lastID.Add(1))))
 				}
 				for index := range c.nodes {
 					c.waitForRecovery(index)
@@ -87,7 +90,9 @@ func TestRestartOfAllNodesIsRecordedFirst(t *testing.T) {
 				}
 				c.write(0, 1)
 				ids := c.getProcess(0).machine.getIDs()
-				if first := ids[slices.IndexFunc(ids, func(id uint64) bool { return id&^restartIDBit > startID })]; first&restartIDBit == 0 {
+				if first := ids[slices.IndexFunc(ids, func(id uint64) bool {
+					return id&^restartIDBit > startID
+				})]; first&restartIDBit == 0 {
 					t.Fatalf("command %d precedes the restart command", first)
 				}
 				t.Logf("restart commands: %d", len(c.listRestarts(0, startID)))
@@ -112,7 +117,8 @@ func TestLateNodeSharesTheRestartCommand(t *testing.T) {
 	}
 }
 
-// startWithoutLast starts every node but the last. That one answers their polls from directory, and takes no further part.
+// startWithoutLast starts every node but the last. That one answers their polls from directory, and takes no further
+// part.
 func (c *testCluster) startWithoutLast(directory string) {
 	last := len(c.nodes) - 1
 	stopAnswers := c.answerOnlyPolls(last, directory)
@@ -169,7 +175,9 @@ func TestRunningMinorityRecordsRestoreOfMajority(t *testing.T) {
 	lostID := c.write(0, 3)
 	c.stop(0)
 	c.stop(1)
-	testsupport.WaitUntil(t, testTimeout, "the isolated node has no connection", func() bool { return len(c.getProcess(2).ListConnectedPeers()) == 0 })
+	testsupport.WaitUntil(t, testTimeout, "the isolated node has no connection", func() bool {
+		return len(c.getProcess(2).ListConnectedPeers()) == 0
+	})
 	for index, backup := range backups {
 		c.restoreDirectory(index, backup)
 		c.start(index)
@@ -181,7 +189,8 @@ func TestRunningMinorityRecordsRestoreOfMajority(t *testing.T) {
 	}
 }
 
-// The last node misses a restore of the others, whose polls an empty replacement answers. Both histories continue the same backup with an election.
+// The last node misses a restore of the others, whose polls an empty replacement answers. Both histories continue the
+// same backup with an election.
 func TestNodeThatMissedARestoreNeverMixesHistories(t *testing.T) {
 	t.Parallel()
 	for _, state := range []string{"running", "checkpointed", "logged", "behind the trimmed log"} {
@@ -200,9 +209,12 @@ func TestNodeThatMissedARestoreNeverMixesHistories(t *testing.T) {
 			lostID := c.write(4, 20)
 			if state == "checkpointed" {
 				c.getProcess(4).RequestCheckpoint()
-				testsupport.WaitUntil(t, testTimeout, "the checkpoint is saved", func() bool { return c.getProcess(4).GetState().CheckpointIndex > 20 })
+				testsupport.WaitUntil(t, testTimeout, "the checkpoint is saved", func() bool {
+					return c.getProcess(4).GetState().CheckpointIndex > 20
+				})
 			}
-			if c.nodes[4].isIsolated.Store(isRunning); !isRunning {
+			c.nodes[4].isIsolated.Store(isRunning)
+			if !isRunning {
 				c.stop(4)
 			}
 			if isTrimmed {
@@ -222,7 +234,8 @@ func TestNodeThatMissedARestoreNeverMixesHistories(t *testing.T) {
 					return firstIndex > c.getProcess(4).GetState().AppliedIndex+1
 				})
 			}
-			if c.nodes[4].isIsolated.Store(false); !isRunning {
+			c.nodes[4].isIsolated.Store(false)
+			if !isRunning {
 				c.start(4)
 			}
 			// A supervisor restarts the node, which must refuse again.
@@ -236,14 +249,15 @@ func TestNodeThatMissedARestoreNeverMixesHistories(t *testing.T) {
 				c.start(4)
 			}
 			c.waitForRecovery(4)
-			if c.verify(); c.getProcess(4).machine.hasApplied(lostID) {
+			c.verify()
+			if c.getProcess(4).machine.hasApplied(lostID) {
 				t.Fatalf("the node has applied the lost command %d", lostID)
 			}
 		})
 	}
 }
 
-// The backup's uncommitted entries outnumber the lost ones, so the fresh term starts after the last lost index.
+// The backup's uncommitted entries outnumber the lost ones, so the clock-derived term starts after the last lost index.
 func TestLostHistoryShorterThanTheBackupIsNotReplaced(t *testing.T) {
 	t.Parallel()
 	for _, replacement := range []string{"entries", "checkpoint"} {
@@ -294,7 +308,8 @@ func (c *testCluster) modifyStoredState(index int, modify func(*disk.Store, stor
 	testsupport.RequireNoError(c.t, modify(store, stored))
 }
 
-// extendLog appends uncommitted entries of its last term to a stopped node's log, up to lastIndex. An empty log has no such term, and stays empty.
+// extendLog appends uncommitted entries of its last term to a stopped node's log, up to lastIndex. An empty log has no
+// such term, and stays empty.
 func (c *testCluster) extendLog(index int, lastIndex uint64) {
 	c.modifyStoredState(index, func(store *disk.Store, stored storedState) error {
 		if len(stored.entries) == 0 {
@@ -309,7 +324,8 @@ func (c *testCluster) extendLog(index int, lastIndex uint64) {
 	})
 }
 
-// startRestored starts the first nodeCount nodes, beside an empty replacement of the last one, and commits a command. If trimsLogs is set, it writes until their logs start after trimIndex.
+// startRestored starts the first nodeCount nodes, beside an empty replacement of the last one, and commits a command.
+// If trimsLogs is set, it writes until their logs start after trimIndex.
 func (c *testCluster) startRestored(nodeCount int, trimsLogs bool, trimIndex uint64) {
 	if trimsLogs {
 		c.useSmallLimits()
@@ -343,7 +359,9 @@ func TestIdleNodeStoresItsCommitIndex(t *testing.T) {
 	for index := range c.nodes {
 		c.write(index, 1)
 		commitIndex := c.getProcess(index).GetState().CommitIndex
-		testsupport.WaitUntil(t, testTimeout, "the disk has the commit index", func() bool { return c.loadCommitIndex(index) >= commitIndex })
+		testsupport.WaitUntil(t, testTimeout, "the disk has the commit index", func() bool {
+			return c.loadCommitIndex(index) >= commitIndex
+		})
 	}
 	c.verify()
 }
@@ -376,7 +394,8 @@ func TestDirectoryIsRefusedUnderAnotherClusterNameOrSize(t *testing.T) {
 		return err
 	}
 	for _, origin := range []string{"this build", "an earlier release"} {
-		if c.stop(0); origin == "an earlier release" {
+		c.stop(0)
+		if origin == "an earlier release" {
 			c.saveUnversionedIdentity(0)
 			c.start(0)
 			c.waitForRecovery(0)
@@ -386,10 +405,14 @@ func TestDirectoryIsRefusedUnderAnotherClusterNameOrSize(t *testing.T) {
 			if !errors.Is(err, errOtherGroup) || !NeedsOperator(err) {
 				t.Errorf("Open of a directory of %s returned %v, expected errOtherGroup", origin, err)
 			} else if !strings.Contains(err.Error(), "empty") {
-				t.Errorf("Open of a directory of %s returned %v, expected the remedy for a misnamed new cluster", origin, err)
+				t.Errorf("Open of a directory of %s returned %v, expected the remedy for a misnamed new cluster",
+					origin, err)
 			}
 		}
-		testsupport.RequireNoError(t, openNode(c.name, []Peer{{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"}}))
+		testsupport.RequireNoError(t,
+			openNode(c.name, []Peer{
+				{Name: "a", Address: "a:1"}, {Name: "b", Address: "b:1"}, {Name: "c", Address: "c:1"},
+			}))
 		c.start(0)
 		c.waitForRecovery(0)
 	}
@@ -403,7 +426,8 @@ func TestInitialCommandReachesReplacedNodes(t *testing.T) {
 	requireInitial := func(index int, expected bool) {
 		t.Helper()
 		c.waitForRecovery(index)
-		if ids := c.getProcess(index).machine.getIDs(); (ids[0] == initialID) != expected || slices.Contains(ids[1:], initialID) {
+		if ids := c.getProcess(index).machine.getIDs(); (ids[0] == initialID) != expected ||
+			slices.Contains(ids[1:], initialID) {
 			t.Fatalf("node %d applied %v; expected the initial command first: %t", index, ids, expected)
 		}
 	}

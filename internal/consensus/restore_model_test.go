@@ -14,7 +14,8 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// restartPrefix starts the data of a restart command in the model. An id from generateID follows, as in any other command.
+// restartPrefix starts the data of a restart command in the model. An id from generateID follows, as in any other
+// command.
 const restartPrefix = "restart "
 
 // runGroup lets group elect a leader if it has none, and commit an entry if it can.
@@ -59,7 +60,9 @@ func (node *modelNode) listCommitted() []*raftpb.Entry {
 }
 
 func (node *modelNode) hasCommitted(data string) bool {
-	return node.replica != nil && slices.ContainsFunc(node.listCommitted(), func(entry *raftpb.Entry) bool { return string(entry.GetData()) == data })
+	return node.replica != nil && slices.ContainsFunc(node.listCommitted(), func(entry *raftpb.Entry) bool {
+		return string(entry.GetData()) == data
+	})
 }
 
 // checkRestartRecorded checks a leader that passes read barriers. If it lacks an entry that
@@ -75,12 +78,15 @@ func (m *model) checkRestartRecorded(leader *modelNode) {
 	}
 	for _, data := range slices.Sorted(maps.Keys(m.commitTimes)) {
 		if !leader.hasCommitted(data) && newestRestartID <= m.commitTimes[data] {
-			panic(fmt.Sprintf("node %d passes read barriers without the committed entry %q, and without a later restart command", leader.id, data))
+			panic(fmt.Sprintf(
+				"node %d passes read barriers without the committed entry %q, and without a later restart command",
+				leader.id, data))
 		}
 	}
 }
 
-// restoreMajority isolates a minority, which may include the leader. The others go on, and then return to their disks of that time.
+// restoreMajority isolates a minority, which may include the leader. The others go on, and then return to their disks
+// of that time.
 func (m *model) restoreMajority() {
 	size := len(m.nodes)
 	nodes := m.pickGroup(m.pickNode(), size)
@@ -132,14 +138,15 @@ func TestModelRecordsEveryRestoreOfAMajority(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeedFlag; seed < *firstSeedFlag+testsupport.GetSeedCount(*seedCountFlag); seed++ {
 		if violation := simulateRestores(seed, ruleNone); violation != "" {
-			t.Fatalf("%s\nreplay: go test ./internal/consensus -run TestModelRecords -model-first-seed %d -model-seeds 1", violation, seed)
+			t.Fatalf("%s\nreplay: go test ./internal/consensus -run TestModelRecords -model-first-seed %d "+
+				"-model-seeds 1", violation, seed)
 		}
 	}
 }
 
 func TestModelFindsOmittedRestartRule(t *testing.T) {
 	t.Parallel()
-	for _, omitted := range []rule{ruleVouch, ruleStamp, ruleCover} {
+	for _, omitted := range []rule{ruleVerify, rulePeerHeader, ruleCover} {
 		violation := ""
 		for seed := uint64(0); seed < 200 && violation == ""; seed++ {
 			violation = simulateRestores(seed, omitted)

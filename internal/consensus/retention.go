@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// The log that is retained for other members is at most maxRetainedBytes, and 1/memoryPerRetainedByte of the memory.
+	// The log that is retained for other members is at most maxRetainedBytes, and 1/memoryPerRetainedByte of the
+	// memory.
 	maxRetainedBytes      = 2 << 30
 	memoryPerRetainedByte = 8
 	// checkpointCostFactor bytes of log cost as much as one byte of checkpoint, which is
@@ -42,7 +43,8 @@ func (s *logSizes) update(storage *logStorage, appliedIndex uint64) {
 	} else {
 		s.totals = []int64{0}
 	}
-	if s.baseIndex = firstIndex - 1; appliedIndex <= s.getLastIndex() {
+	s.baseIndex = firstIndex - 1
+	if appliedIndex <= s.getLastIndex() {
 		return
 	}
 	entries, _ := storage.Entries(s.getLastIndex()+1, appliedIndex+1, math.MaxUint64) // the range is in memory
@@ -56,7 +58,9 @@ func (s *logSizes) getLastIndex() uint64 { return s.baseIndex + uint64(len(s.tot
 // findIndexWithin returns the lowest index after which the entries have at most maxBytes.
 func (s *logSizes) findIndexWithin(maxBytes int64) uint64 {
 	total := s.totals[len(s.totals)-1]
-	return s.baseIndex + uint64(sort.Search(len(s.totals), func(position int) bool { return total-s.totals[position] <= maxBytes }))
+	return s.baseIndex + uint64(sort.Search(len(s.totals), func(position int) bool {
+		return total-s.totals[position] <= maxBytes
+	}))
 }
 
 // logRetention decides how much of the log stays in memory. It does no I/O.
@@ -80,10 +84,13 @@ func (r *logRetention) recordProgress(node *raft.RawNode, commitIndex uint64) {
 
 // trim drops entries from storage. It keeps the tail up to appliedIndex, everything after current, and,
 // within maxBytes, what other members need: for one that is not connected, only while that is cheaper than current.
-func (r *logRetention) trim(storage *logStorage, members []nodeID, appliedIndex uint64, current *savedCheckpoint, isConnected func(nodeID) bool) {
+func (r *logRetention) trim(
+	storage *logStorage, members []nodeID, appliedIndex uint64, current *savedCheckpoint, isConnected func(nodeID) bool,
+) {
 	r.sizes.update(storage, appliedIndex)
 	tailIndex := max(r.sizes.findIndexWithin(r.tailBytes), appliedIndex-min(appliedIndex, maxTailEntries))
-	limitIndex, costIndex := r.sizes.findIndexWithin(r.maxBytes), r.sizes.findIndexWithin(checkpointCostFactor*current.byteCount)
+	limitIndex, costIndex := r.sizes.findIndexWithin(r.maxBytes),
+		r.sizes.findIndexWithin(checkpointCostFactor*current.byteCount)
 	trimIndex := min(tailIndex, current.id.Index)
 	for _, member := range members {
 		index := r.resumeIndexes[member-1]

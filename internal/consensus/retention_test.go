@@ -15,7 +15,8 @@ import (
 func appendEmptyEntries(t *testing.T, storage *logStorage, lastIndex uint64) {
 	t.Helper()
 	for index, _ := storage.LastIndex(); index < lastIndex; index++ {
-		testsupport.RequireNoError(t, storage.appendEntries([]*raftpb.Entry{{Term: new(1 + index/50), Index: new(index + 1)}}))
+		testsupport.RequireNoError(t,
+			storage.appendEntries([]*raftpb.Entry{{Term: new(1 + index/50), Index: new(index + 1)}}))
 	}
 }
 
@@ -43,9 +44,15 @@ func TestRetentionTrim(t *testing.T) {
 	} {
 		storage := newLogStorage(nil)
 		appendEmptyEntries(t, storage, 100)
-		retention := logRetention{tailBytes: 10 * entryOverheadBytes, maxBytes: 60 * entryOverheadBytes, resumeIndexes: []uint64{testCase.resumeIndex}}
-		current := newSavedCheckpoint(testCase.checkpoint, testCase.checkpointCost*entryOverheadBytes/checkpointCostFactor)
-		retention.trim(storage, listIDs(1), testCase.applied, current, func(nodeID) bool { return testCase.isConnected })
+		retention := logRetention{
+			tailBytes: 10 * entryOverheadBytes, maxBytes: 60 * entryOverheadBytes,
+			resumeIndexes: []uint64{testCase.resumeIndex},
+		}
+		current := newSavedCheckpoint(testCase.checkpoint,
+			testCase.checkpointCost*entryOverheadBytes/checkpointCostFactor)
+		retention.trim(storage, listIDs(1), testCase.applied, current, func(nodeID) bool {
+			return testCase.isConnected
+		})
 		if firstIndex, _ := storage.FirstIndex(); firstIndex != testCase.expectedFirstIndex {
 			t.Errorf("%s: the first index is %d, expected %d", name, firstIndex, testCase.expectedFirstIndex)
 		}
@@ -54,7 +61,9 @@ func TestRetentionTrim(t *testing.T) {
 
 func TestRetentionForgetsAMemberThatTheLogNoLongerReaches(t *testing.T) {
 	storage := newLogStorage(nil)
-	retention := logRetention{tailBytes: 10 * entryOverheadBytes, maxBytes: 60 * entryOverheadBytes, resumeIndexes: []uint64{20}}
+	retention := logRetention{
+		tailBytes: 10 * entryOverheadBytes, maxBytes: 60 * entryOverheadBytes, resumeIndexes: []uint64{20},
+	}
 	for _, step := range []struct{ snapshotIndex, applied, expectedFirstIndex uint64 }{
 		{0, 70, 21}, {0, 90, 31}, {0, 100, 91}, {500, 100, 501}, {0, 530, 521},
 	} {
@@ -62,7 +71,9 @@ func TestRetentionForgetsAMemberThatTheLogNoLongerReaches(t *testing.T) {
 			testsupport.RequireNoError(t, storage.resetTo(entryID{Term: 9, Index: step.snapshotIndex}))
 		}
 		appendEmptyEntries(t, storage, step.applied)
-		retention.trim(storage, listIDs(1), step.applied, newSavedCheckpoint(step.applied, 1<<30), func(nodeID) bool { return true })
+		retention.trim(storage, listIDs(1), step.applied, newSavedCheckpoint(step.applied, 1<<30), func(nodeID) bool {
+			return true
+		})
 		if firstIndex, _ := storage.FirstIndex(); firstIndex != step.expectedFirstIndex {
 			t.Fatalf("after %+v the first index is %d", step, firstIndex)
 		}
@@ -99,7 +110,8 @@ func (m paddedMachine) Checkpoint() func(context.Context, disk.Root) (disk.Root,
 	write := m.listMachine.Checkpoint()
 	return func(ctx context.Context, previous disk.Root) (root disk.Root, err error) {
 		padding := previous.Chunks[:min(len(previous.Chunks), 1)]
-		if m.disk.Retain(padding); len(padding) == 0 {
+		m.disk.Retain(padding)
+		if len(padding) == 0 {
 			padding = []disk.ChunkID{0}
 			if padding[0], err = m.disk.WriteChunk(ctx, make([]byte, 1<<20)); err != nil {
 				return root, err
@@ -127,13 +139,19 @@ func TestAbsentMemberCatchesUpFromLogThatIsCheaperThanCheckpoint(t *testing.T) {
 	for _, node := range c.nodes {
 		process := node.process.Load()
 		process.RequestCheckpoint()
-		testsupport.WaitUntil(t, testTimeout, "the checkpoint is saved", func() bool { return process.GetState().CheckpointIndex > 0 })
+		testsupport.WaitUntil(t, testTimeout, "the checkpoint is saved", func() bool {
+			return process.GetState().CheckpointIndex > 0
+		})
 	}
 	c.nodes[absent].isIsolated.Store(true)
 	second := c.waitForLeader(absent)
-	testsupport.WaitUntil(t, testTimeout, "the absent member is disconnected", func() bool { return len(c.getProcess(second).ListConnectedPeers()) == 1 })
+	testsupport.WaitUntil(t, testTimeout, "the absent member is disconnected", func() bool {
+		return len(c.getProcess(second).ListConnectedPeers()) == 1
+	})
 	c.write(second, 100)
-	testsupport.WaitUntil(t, testTimeout, "the leadership is transferred", func() bool { return c.getProcess(second).TransferLeadership(t.Context(), "") == nil })
+	testsupport.WaitUntil(t, testTimeout, "the leadership is transferred", func() bool {
+		return c.getProcess(second).TransferLeadership(t.Context(), "") == nil
+	})
 	third := c.waitForLeader(absent)
 	testsupport.WaitUntil(t, testTimeout, "the checkpoint is far past the absent member", func() bool {
 		c.write(third, 1)

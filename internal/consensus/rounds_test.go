@@ -25,7 +25,8 @@ func TestReadsCompleteWhileTheLeadersWindowIsFull(t *testing.T) {
 	defer cancel()
 	proposer.Go(func() {
 		for wakeup.Sleep(ctx, 100*time.Microsecond) {
-			if err := leader.Propose(ctx, binary.BigEndian.AppendUint64(nil, c.lastID.Add(1))); err != nil && ctx.Err() == nil {
+			if err := leader.Propose(ctx, binary.BigEndian.AppendUint64(nil, c.lastID.Add(1))); err != nil &&
+				ctx.Err() == nil {
 				t.Errorf("Propose returned %v", err)
 				return
 			}
@@ -39,7 +40,8 @@ func TestReadsCompleteWhileTheLeadersWindowIsFull(t *testing.T) {
 			t.Fatalf("read barrier %d on node %s returned %v", barrierIndex, c.peers[nodeIndex].Name, err)
 		}
 		if appliedIndex := process.GetState().AppliedIndex; appliedIndex < commitIndex {
-			t.Fatalf("node %s passed a read barrier at index %d, expected at least %d", c.peers[nodeIndex].Name, appliedIndex, commitIndex)
+			t.Fatalf("node %s passed a read barrier at index %d, expected at least %d", c.peers[nodeIndex].Name,
+				appliedIndex, commitIndex)
 		}
 	}
 }

@@ -58,7 +58,8 @@ func (m *model) canReplaceDisk(node *modelNode, contents modelDisk) bool {
 			if id == node.id {
 				remaining = contents
 			}
-			if disks = append(disks, remaining); remaining.identity.IsComplete {
+			disks = append(disks, remaining)
+			if remaining.identity.IsComplete {
 				completeCount++
 			}
 		}
@@ -186,14 +187,15 @@ func TestModel(t *testing.T) {
 	t.Parallel()
 	for seed := *firstSeedFlag; seed < *firstSeedFlag+testsupport.GetSeedCount(*seedCountFlag); seed++ {
 		if violation := simulateSeed(seed, ruleNone); violation != "" {
-			t.Fatalf("%s\nreplay: go test ./internal/consensus -run 'TestModel$' -model-first-seed %d -model-seeds 1", violation, seed)
+			t.Fatalf("%s\nreplay: go test ./internal/consensus -run 'TestModel$' -model-first-seed %d -model-seeds 1",
+				violation, seed)
 		}
 	}
 }
 
 func TestModelFindsOmittedRule(t *testing.T) {
 	t.Parallel()
-	for _, omitted := range []rule{ruleFloor, ruleEcho, ruleEveryMember} {
+	for _, omitted := range []rule{ruleLowerBound, ruleAcknowledgedGeneration, ruleEveryMember} {
 		isFound := false
 		for seed := uint64(0); seed < 200 && !isFound; seed++ {
 			isFound = simulateSeed(seed, omitted) != ""

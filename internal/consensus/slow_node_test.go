@@ -39,7 +39,8 @@ func TestNodeWithASlowDiskDoesNotDelayAFailover(t *testing.T) {
 			m.flush(node)
 		}
 	}
-	if m.runUntilIdle(survivors...); !survivors[1].isLeader() {
+	m.runUntilIdle(survivors...)
+	if !survivors[1].isLeader() {
 		t.Fatal("the second in succession does not lead after two ticks")
 	}
 }
@@ -60,7 +61,8 @@ func TestFetchLeavesASourceThatCannotWriteACheckpoint(t *testing.T) {
 	c.startAll()
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	if fetched, err := c.getProcess(0).fetchCheckpointFrom(ctx, 2, fetchRequest{minimumIndex: 1}); fetched != nil || err != nil {
+	if fetched, err := c.getProcess(0).fetchCheckpointFrom(ctx, 2, fetchRequest{minimumIndex: 1}); fetched != nil ||
+		err != nil {
 		t.Fatalf("the fetch returned %+v and error %v, expected neither", fetched, err)
 	}
 }
@@ -72,5 +74,7 @@ func TestCheckpointPrecedesALogThatWouldFillTheDisk(t *testing.T) {
 	c.tuning.checkpointInterval, c.tuning.getFreeBytes = time.Hour, func(*disk.Store) int64 { return freeBytes }
 	c.startAll()
 	c.writeCommand(0, freeBytes/2, testTimeout)
-	testsupport.WaitUntil(t, testTimeout, "there is a checkpoint", func() bool { return c.getProcess(0).GetState().CheckpointIndex > 1 })
+	testsupport.WaitUntil(t, testTimeout, "there is a checkpoint", func() bool {
+		return c.getProcess(0).GetState().CheckpointIndex > 1
+	})
 }

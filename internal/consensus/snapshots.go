@@ -48,7 +48,8 @@ func (l *loop) handleSnapshotOffer(offer *raftpb.Message) {
 
 func (l *loop) handleFetchResult(result *fetchResult) {
 	l.snapshots.isFetching = false
-	if l.snapshots.fetched = result.checkpoint; result.checkpoint != nil {
+	l.snapshots.fetched = result.checkpoint
+	if result.checkpoint != nil {
 		l.stepFetchedSnapshot()
 	}
 }

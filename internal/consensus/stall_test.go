@@ -89,7 +89,9 @@ func TestNodeReportsDiskThatQuorumHasOvertaken(t *testing.T) {
 	stopLoad := c.startLoad()
 	for _, isStalled := range []bool{true, false} {
 		c.nodes[follower].isDiskStalled.Store(isStalled)
-		testsupport.WaitUntil(t, testTimeout, "IsDiskStalled changes", func() bool { return c.getProcess(follower).GetState().IsDiskStalled == isStalled })
+		testsupport.WaitUntil(t, testTimeout, "IsDiskStalled changes", func() bool {
+			return c.getProcess(follower).GetState().IsDiskStalled == isStalled
+		})
 	}
 	stopLoad()
 	c.verify()

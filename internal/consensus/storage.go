@@ -39,7 +39,9 @@ func getSnapshotID(snapshot *raftpb.Snapshot) entryID {
 }
 
 func newSnapshot(id entryID) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &id.Term, Index: &id.Index, ConfState: new(raftpb.ConfState)}}
+	return &raftpb.Snapshot{
+		Metadata: &raftpb.SnapshotMetadata{Term: &id.Term, Index: &id.Index, ConfState: new(raftpb.ConfState)},
+	}
 }
 
 // logStorage is the log in memory, which may be ahead of the disk, and the position

@@ -18,11 +18,16 @@ const (
 	recordVersion = 1
 )
 
-var errOtherGroup = errors.New("the data directory belongs to another cluster or membership, and was not modified; correct --cluster, --peers or --data-dir, " +
-	"or, if the cluster was created with the wrong flags and has never held a keyspace, empty the data directories of all its nodes")
+var errOtherGroup = errors.New(
+	"the data directory belongs to another cluster or membership, and was not modified; correct --cluster, --peers " +
+		"or --data-dir, " +
+		"or, if the cluster was created with the wrong flags and has never held a keyspace, empty the data " +
+		"directories " +
+		"of all its nodes")
 
-// raftGroup is the part of Config that gives a log its meaning: commands apply under the cluster's name, and quorums depend on the size.
-// Peers compare their names in the handshake, so those need no record. The zero value means unknown.
+// raftGroup is the part of Config that gives a log its meaning: commands apply under the cluster's name, and quorums
+// depend on the size. Peers compare their names in the handshake, so those need no record. The zero value means
+// unknown.
 type raftGroup struct {
 	Cluster     string `field:"1"`
 	MemberCount uint32 `field:"2"`
@@ -56,8 +61,8 @@ type checkpointRecord struct {
 	Version uint32  `field:"1"`
 	ID      entryID `field:"2"`
 	Data    []byte  `field:"3"`
-	// FreshStarts is checkpoint.freshStarts.
-	FreshStarts []entryID `field:"4"`
+	// ClockTermStarts is checkpoint.clockTermStarts.
+	ClockTermStarts []entryID `field:"4"`
 }
 
 // storedState is what a node finds on its disk.
@@ -75,7 +80,8 @@ type storedState struct {
 	entries []*raftpb.Entry
 	// writeTerms is disk.Log.WriteTerms for entries.
 	writeTerms []uint64
-	// commitIndex is a lower bound on what an earlier process has committed. It does not exceed the last index of entries.
+	// commitIndex is a lower bound on what an earlier process has committed. It does not exceed the last index of
+	// entries.
 	commitIndex uint64
 	// lacksLog means that the directory has no log segment.
 	lacksLog bool
@@ -109,29 +115,36 @@ func loadStoredState(store *disk.Store) (storedState, error) {
 		group:        identityData.Group,
 		declarations: identityData.Declarations,
 		members:      membersData.Record,
-		checkpoint:   checkpoint{id: base, root: disk.Root{Data: checkpointData.Data, Chunks: chunks}, freshStarts: checkpointData.FreshStarts},
-		term:         log.HardState.GetTerm(),
-		vote:         log.HardState.GetVote(),
-		entries:      log.Entries,
-		writeTerms:   log.WriteTerms,
+		checkpoint: checkpoint{
+			id: base, root: disk.Root{Data: checkpointData.Data, Chunks: chunks},
+			clockTermStarts: checkpointData.ClockTermStarts,
+		},
+		term:       log.HardState.GetTerm(),
+		vote:       log.HardState.GetVote(),
+		entries:    log.Entries,
+		writeTerms: log.WriteTerms,
 	}
 	stored.lacksLog = !log.HasSegments
 	if stored.lacksLog && stored.identity.IsComplete {
-		return storedState{}, fmt.Errorf("%w: the directory has an %q root but no log segment", disk.ErrCorrupt, identityRootName)
+		return storedState{},
+			fmt.Errorf("%w: the directory has an %q root but no log segment", disk.ErrCorrupt, identityRootName)
 	}
 	stored.lacksInitialCommand = stored.identity.Instance != 0 && !identityData.HasInitialCommandField
 	if stored.identity.Instance == 0 && (base.Index > 0 || len(log.Entries) > 0) {
-		return storedState{}, fmt.Errorf("%w: the directory has a log or checkpoint but no %q root", disk.ErrCorrupt, identityRootName)
+		return storedState{},
+			fmt.Errorf("%w: the directory has a log or checkpoint but no %q root", disk.ErrCorrupt, identityRootName)
 	}
 	if len(log.Entries) == 0 {
 		return stored, nil
 	}
 	firstIndex := log.Entries[0].GetIndex()
 	if firstIndex > base.Index+1 {
-		return storedState{}, fmt.Errorf("%w: the log starts at index %d but the checkpoint ends at %d", disk.ErrCorrupt, firstIndex, base.Index)
+		return storedState{}, fmt.Errorf("%w: the log starts at index %d but the checkpoint ends at %d",
+			disk.ErrCorrupt, firstIndex, base.Index)
 	}
 	if firstIndex <= base.Index {
-		if position := base.Index - firstIndex; position >= uint64(len(log.Entries)) || getEntryID(log.Entries[position]) != base {
+		if position := base.Index - firstIndex; position >= uint64(len(log.Entries)) ||
+			getEntryID(log.Entries[position]) != base {
 			stored.entries, stored.writeTerms, stored.hasObsoleteLog = nil, nil, true
 			return stored, nil
 		}
@@ -154,7 +167,8 @@ func loadRecord(store *disk.Store, name string, record any, version *uint32) ([]
 		return nil, fmt.Errorf("%w: decode root %q: %w", disk.ErrUndecodable, name, err)
 	}
 	if *version != recordVersion {
-		return nil, fmt.Errorf("%w: root %q has version %d, expected %d", disk.ErrWrongVersion, name, *version, recordVersion)
+		return nil, fmt.Errorf("%w: root %q has version %d, expected %d", disk.ErrWrongVersion, name, *version,
+			recordVersion)
 	}
 	return root.Chunks, nil
 }
@@ -181,7 +195,9 @@ func saveMemberRecord(store *disk.Store, record memberRecord) error {
 }
 
 func saveCheckpoint(store *disk.Store, value checkpoint) error {
-	data := store.Format().Append(nil, &checkpointRecord{Version: recordVersion, ID: value.id, Data: value.root.Data, FreshStarts: value.freshStarts})
+	data := store.Format().Append(nil, &checkpointRecord{
+		Version: recordVersion, ID: value.id, Data: value.root.Data, ClockTermStarts: value.clockTermStarts,
+	})
 	if err := store.SaveRoot(checkpointRootName, disk.Root{Data: data, Chunks: value.root.Chunks}); err != nil {
 		return fmt.Errorf("save the checkpoint at index %d: %w", value.id.Index, err)
 	}

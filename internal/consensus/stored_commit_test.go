@@ -34,7 +34,8 @@ func openNode(t *testing.T, c *testCluster, index int) *Node {
 	return n
 }
 
-// One message names a new leader, replaces the last entry and commits its replacement. The loop logs that leader in between.
+// One message names a new leader, replaces the last entry and commits its replacement. The loop logs that leader in
+// between.
 func TestStoredCommitIndexCoversNoReplacedEntry(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, codec.V2, 3)
@@ -50,7 +51,8 @@ func TestStoredCommitIndexCoversNoReplacedEntry(t *testing.T) {
 	previousTerm, err := n.storage.Term(last.Index - 1)
 	testsupport.RequireNoError(t, err)
 	testsupport.RequireNoError(t, l.replica.raft.Step(&raftpb.Message{
-		Type: raftpb.MsgApp.Enum(), From: new(uint64(n.getMembers().self%3 + 1)), Term: new(term + 1), Index: new(last.Index - 1), LogTerm: &previousTerm,
+		Type: raftpb.MsgApp.Enum(), From: new(uint64(n.getMembers().self%3 + 1)), Term: new(term + 1),
+		Index: new(last.Index - 1), LogTerm: &previousTerm,
 		Entries: []*raftpb.Entry{{Index: &last.Index, Term: new(term + 1)}}, Commit: &last.Index,
 	}))
 
@@ -58,16 +60,20 @@ func TestStoredCommitIndexCoversNoReplacedEntry(t *testing.T) {
 	n.logger = slog.New(slog.NewTextHandler(logCallback(func() { concurrent = n.getStateToWrite(nil) }), nil))
 	l.flush()
 	if commitIndex := n.commitIndex.Load(); concurrent == nil || commitIndex != last.Index {
-		t.Fatalf("the sampled state is %v and the commit index %d, expected a sample and %d", concurrent, commitIndex, last.Index)
+		t.Fatalf("the sampled state is %v and the commit index %d, expected a sample and %d", concurrent, commitIndex,
+			last.Index)
 	}
 	if concurrent.GetCommit() >= last.Index {
-		t.Errorf("a concurrent write would store commit index %d, while the disk has the replaced entry at %d", concurrent.GetCommit(), last.Index)
+		t.Errorf("a concurrent write would store commit index %d, while the disk has the replaced entry at %d",
+			concurrent.GetCommit(), last.Index)
 	}
 }
 
-// lowerCommitIndex leaves a stopped node's disk as after a power loss that preceded the record of any later commit index.
+// lowerCommitIndex leaves a stopped node's disk as after a power loss that preceded the record of any later commit
+// index.
 func (c *testCluster) lowerCommitIndex(index int, commitIndex uint64) {
 	c.modifyStoredState(index, func(store *disk.Store, stored storedState) error {
-		return store.AppendLog(&raftpb.HardState{Term: &stored.term, Vote: &stored.vote, Commit: &commitIndex}, nil, true)
+		return store.AppendLog(&raftpb.HardState{Term: &stored.term, Vote: &stored.vote, Commit: &commitIndex}, nil,
+			true)
 	})
 }

@@ -7,7 +7,8 @@ import (
 
 // getFinalCommit returns envelope.FinalCommit for a message of kind.
 func (r *replica) getFinalCommit(kind raftpb.MessageType) *entryID {
-	if kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp && kind != raftpb.MsgVote && kind != raftpb.MsgVoteResp {
+	if kind != raftpb.MsgPreVote && kind != raftpb.MsgPreVoteResp && kind != raftpb.MsgVote &&
+		kind != raftpb.MsgVoteResp {
 		return nil
 	}
 	status := r.raft.BasicStatus()
@@ -25,8 +26,9 @@ func (r *replica) recordFinalCommit(final *entryID) {
 	}
 }
 
-// dropUncommittedTail shortens the log of a candidate that has just won a fresh term, by the entries that nobody has committed.
-// They would otherwise take effect at uncertain revisions. Their proposers repeat them after the restart command.
+// dropUncommittedTail shortens the log of a candidate that has just won a clock-derived term, by the entries that
+// nobody has committed. They would otherwise take effect at uncertain revisions. Their proposers repeat them after the
+// restart command.
 //
 // The leader of the log's last term says how far it committed. A later leader commits only together with
 // an entry of its own term, which the winner of an election would hold, unless that history is lost.
@@ -34,7 +36,7 @@ func (r *replica) dropUncommittedTail() {
 	r.recordFinalCommit(r.getFinalCommit(raftpb.MsgVote))
 	lastIndex, _ := r.storage.LastIndex() // MemoryStorage never fails here
 	lastTerm, _ := r.storage.Term(lastIndex)
-	keptIndex := max(r.finalCommit.Index, r.raft.BasicStatus().GetCommit(), r.getProvenIndex())
+	keptIndex := max(r.finalCommit.Index, r.raft.BasicStatus().GetCommit(), r.getVerifiedIndex())
 	if lastTerm != r.finalCommit.Term || keptIndex >= lastIndex || r.unsavedSnapshotCount > 0 {
 		return
 	}

@@ -47,9 +47,14 @@ func (n *Node) fetchCheckpoint(ctx context.Context, request fetchRequest) (*fetc
 
 // fetchCheckpointFrom copies the checkpoint of source. It returns nil if source or the
 // connection failed or the disk is full, and an error only if this node's disk failed or ctx ended.
-func (n *Node) fetchCheckpointFrom(ctx context.Context, source nodeID, request fetchRequest) (*fetchedCheckpoint, error) {
+func (n *Node) fetchCheckpointFrom(
+	ctx context.Context, source nodeID, request fetchRequest,
+) (*fetchedCheckpoint, error) {
 	logger := n.logger.With("source", n.getMembers().getPeer(source).Name)
-	greeting := hello{Purpose: purposeCheckpoint, MinimumIndex: request.minimumIndex, NeedsBarrier: request.leader != 0 && source != request.leader}
+	greeting := hello{
+		Purpose: purposeCheckpoint, MinimumIndex: request.minimumIndex, NeedsBarrier: request.leader != 0 &&
+			source != request.leader,
+	}
 	c, _, err := n.transport.connect(ctx, source, greeting)
 	if err != nil {
 		logger.Debug("a checkpoint source is unreachable", "error", err)
@@ -87,7 +92,10 @@ func (n *Node) fetchCheckpointFrom(ctx context.Context, source nodeID, request f
 		root.Chunks = append(root.Chunks, id)
 	}
 	logger.Info("fetched a checkpoint", "index", header.ID.Index, "duration", time.Since(startTime))
-	return &fetchedCheckpoint{checkpoint: checkpoint{id: header.ID, root: root, freshStarts: header.FreshStarts}, sourceTerm: header.SourceTerm}, nil
+	return &fetchedCheckpoint{
+		checkpoint: checkpoint{id: header.ID, root: root, clockTermStarts: header.ClockTermStarts},
+		sourceTerm: header.SourceTerm,
+	}, nil
 }
 
 func readTransferFrame(c *connection) (frame transferFrame, err error) {
@@ -115,12 +123,12 @@ func (n *Node) serveCheckpoint(ctx context.Context, c *connection, greeting hell
 	defer n.disk.Release(current.root.Chunks)
 	durableTerm, _ := n.storage.getPosition()
 	frame := transferFrame{Header: &transferHeader{
-		ID:          current.id,
-		SourceTerm:  max(durableTerm, n.leadership.Load().term),
-		Data:        current.root.Data,
-		FreshStarts: current.freshStarts,
-		Members:     n.getMembers().getRecord(),
-		ChunkCount:  uint64(len(current.root.Chunks)),
+		ID:              current.id,
+		SourceTerm:      max(durableTerm, n.leadership.Load().term),
+		Data:            current.root.Data,
+		ClockTermStarts: current.clockTermStarts,
+		Members:         n.getMembers().getRecord(),
+		ChunkCount:      uint64(len(current.root.Chunks)),
 	}}
 	for position := 0; ; position++ {
 		if writeTransferFrame(c, frame) != nil || position == len(current.root.Chunks) {
@@ -155,7 +163,8 @@ func (n *Node) waitForCheckpoint(ctx context.Context, c *connection, minimumInde
 	failureCount := n.checkpoints.failureCount.Load()
 	n.RequestCheckpoint()
 	for n.checkpoints.getID().Index < minimumIndex {
-		if n.checkpoints.failureCount.Load() != failureCount || n.disk.IsFull() || n.isDiskStalled.Load() || n.recovery.isRestartPending() {
+		if n.checkpoints.failureCount.Load() != failureCount || n.disk.IsFull() || n.isDiskStalled.Load() ||
+			n.recovery.isRestartPending() {
 			return false // No checkpoint will come soon, so the receiver tries another source.
 		}
 		if writeTransferFrame(c, transferFrame{}) != nil || !wakeup.Sleep(ctx, checkpointWaitInterval) {

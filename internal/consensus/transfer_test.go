@@ -46,7 +46,9 @@ func TestCheckpointComesFromLeaderIfNoFollowerIsCurrent(t *testing.T) {
 	c.write(stale, 1)
 	// The follower has a checkpoint at MinimumIndex, but cannot apply the next entry, and so passes no read barrier.
 	c.getProcess(stale).RequestCheckpoint()
-	testsupport.WaitUntil(t, testTimeout, "the checkpoint is saved", func() bool { return c.getProcess(stale).GetState().CheckpointIndex > 0 })
+	testsupport.WaitUntil(t, testTimeout, "the checkpoint is saved", func() bool {
+		return c.getProcess(stale).GetState().CheckpointIndex > 0
+	})
 	c.getProcess(stale).machine.mutex.Lock()
 	defer c.getProcess(stale).machine.mutex.Unlock()
 	c.write(leader, 1)

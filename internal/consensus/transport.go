@@ -84,7 +84,8 @@ func (t *transport) startLinks(ctx context.Context, group *errgroup.Group, membe
 	t.sendKeepalives(ctx, 0)
 }
 
-// updateLinks starts the links of new members, and stops those of removed ones. Only the loop calls it after startLinks.
+// updateLinks starts the links of new members, and stops those of removed ones. Only the loop calls it after
+// startLinks.
 func (t *transport) updateLinks(members *Membership) {
 	links, peers := maps.Clone(t.getLinks()), members.listOthers()
 	for key, link := range links {
@@ -103,7 +104,7 @@ func (t *transport) updateLinks(members *Membership) {
 	t.links.Store(&links)
 }
 
-// isConnected reports whether member is this node, or has an open connection that has not fallen silent.
+// isConnected reports whether member is this node, or has an open connection that has not become unresponsive.
 func (t *transport) isConnected(member nodeID) bool {
 	control := t.getLink(member, purposeControl)
 	return member == t.node.getMembers().self || control != nil && control.isConnected()
@@ -123,13 +124,16 @@ func (t *transport) canForward(peer nodeID) bool {
 }
 
 // connect dials peer and completes the handshake. The caller sets greeting.Purpose and its parameters.
-func (t *transport) connect(ctx context.Context, peer nodeID, greeting hello) (*connection, welcome, error) {
+func (t *transport) connect(ctx context.Context, peer nodeID, greeting hello) (*connection, handshakeResponse, error) {
 	members := t.node.getMembers()
 	return t.connectTo(ctx, members, members.getPeer(peer), greeting)
 }
 
-// connectTo is connect for a target in members, or with the id 0. With an error it returns the welcome only if that is a refusal.
-func (t *transport) connectTo(ctx context.Context, members *Membership, target Peer, greeting hello) (*connection, welcome, error) {
+// connectTo is connect for a target in members, or with the id 0. With an error it returns the handshake response only
+// if that is a refusal.
+func (t *transport) connectTo(
+	ctx context.Context, members *Membership, target Peer, greeting hello,
+) (*connection, handshakeResponse, error) {
 	target.Address, greeting.Address = t.getAddress(target), t.getAddress(members.getPeer(members.self))
 	peer := nodeID(target.ID)
 	deadline := time.Now().Add(connectTimeout)
@@ -137,7 +141,7 @@ func (t *transport) connectTo(ctx context.Context, members *Membership, target P
 	defer cancel()
 	socket, err := t.dial(dialContext, target.Address)
 	if err != nil {
-		return nil, welcome{}, err
+		return nil, handshakeResponse{}, err
 	}
 	greeting.Cluster, greeting.Members, greeting.From, greeting.To = t.cluster, members.getNames(), members.self, peer
 	greeting.Boot, greeting.Instance = t.node.reporter.boot, t.node.reporter.getReport().Identity.Instance
@@ -146,11 +150,12 @@ func (t *transport) connectTo(ctx context.Context, members *Membership, target P
 	greeting.Version, greeting.Incarnations = version.Current, t.node.incarnations.list()
 	greeting.Clock = t.node.clocks.readOwn().UnixMicro()
 	answer, err := sendHello(c, greeting, deadline)
-	t.node.adoptRecord(answer.Record)
+	t.node.reconcileRecord(answer.Record)
 	if answer.ExpectedAddress != "" {
 		t.logAddressMismatch(peer, t.node.members.name, greeting.Address, target.Name, answer.ExpectedAddress)
 	}
-	isAdmitted := answer.IsProbe || t.node.incarnations.admitHandshake(peer, answer.Incarnations, greeting.Instance, answer.Instance)
+	isAdmitted := answer.IsProbe ||
+		t.node.incarnations.admitHandshake(peer, answer.Incarnations, greeting.Instance, answer.Instance)
 	if err == nil {
 		if err = t.node.checkPeerVersion(peer, answer.Version); err != nil {
 			err = fmt.Errorf("%w: %w", errRefused, err)
@@ -163,20 +168,20 @@ func (t *transport) connectTo(ctx context.Context, members *Membership, target P
 		if peer != 0 && t.node.getMembers() == members {
 			t.logRefusal(peer, target.Address, err)
 		}
-		return nil, welcome{Refusal: answer.Refusal, Instance: answer.Instance, Record: answer.Record}, err
+		return nil, handshakeResponse{Refusal: answer.Refusal, Instance: answer.Instance, Record: answer.Record}, err
 	}
 	t.node.clocks.recordSample(peer, answer.Clock)
 	return c, answer, nil
 }
 
-// adoptRecord takes the record of a handshake, which may be nil or of another instance.
-func (n *Node) adoptRecord(record *memberRecord) {
+// reconcileRecord takes the record of a handshake, which may be nil or of another instance.
+func (n *Node) reconcileRecord(record *memberRecord) {
 	if record != nil && record.Instance == cmp.Or(instanceID(n.GetInstance()), n.getMembers().Instance) {
 		n.members.adopt(record)
 	}
 }
 
-func sendHello(c *connection, greeting hello, deadline time.Time) (answer welcome, err error) {
+func sendHello(c *connection, greeting hello, deadline time.Time) (answer handshakeResponse, err error) {
 	if err := c.socket.SetDeadline(deadline); err != nil {
 		return answer, err
 	}
@@ -200,7 +205,9 @@ func sendHello(c *connection, greeting hello, deadline time.Time) (answer welcom
 
 func (t *transport) logRefusal(peer nodeID, address string, err error) {
 	if errors.Is(err, errRefused) {
-		t.peerRefusalLogs[min(peer, maxMemberID)].Do(func() { t.node.logger.Error("peer handshake failed", "address", address, "error", err) })
+		t.peerRefusalLogs[min(peer, maxMemberID)].Do(func() {
+			t.node.logger.Error("peer handshake failed", "address", address, "error", err)
+		})
 	}
 }
 
@@ -263,7 +270,7 @@ func (t *transport) answerHello(c *connection) (greeting hello, err error) {
 	if err := c.readFrame(&greeting, maxHandshakeBytes); err != nil {
 		return greeting, err
 	}
-	answer := t.decideWelcome(greeting)
+	answer := t.decideHandshakeResponse(greeting)
 	answer.Version, answer.Instance = version.Current, t.node.reporter.getReport().Identity.Instance
 	if answer.Refusal == "" {
 		answer.ExpectedAddress = t.checkDialerAddress(greeting)
@@ -281,15 +288,17 @@ func (t *transport) answerHello(c *connection) (greeting hello, err error) {
 	return greeting, c.socket.SetDeadline(time.Time{})
 }
 
-func (t *transport) decideWelcome(greeting hello) welcome {
+func (t *transport) decideHandshakeResponse(greeting hello) handshakeResponse {
 	name := t.node.members.name
 	if greeting.Cluster != t.cluster {
-		return welcome{Refusal: fmt.Sprintf("node %s belongs to cluster %q, not %q", name, t.cluster, greeting.Cluster)}
+		return handshakeResponse{
+			Refusal: fmt.Sprintf("node %s belongs to cluster %q, not %q", name, t.cluster, greeting.Cluster),
+		}
 	}
-	t.node.adoptRecord(greeting.Record)
+	t.node.reconcileRecord(greeting.Record)
 	members, theirs := t.node.getMembers(), cmp.Or(greeting.Record, new(memberRecord))
-	refuse := func(format string, values ...any) welcome {
-		return welcome{Refusal: fmt.Sprintf(format, values...), Record: members.getRecord()}
+	refuse := func(format string, values ...any) handshakeResponse {
+		return handshakeResponse{Refusal: fmt.Sprintf(format, values...), Record: members.getRecord()}
 	}
 	switch own := t.node.GetInstance(); {
 	case theirs.Entry != members.Entry && own != 0 && greeting.Instance != 0 && uint64(greeting.Instance) != own:
@@ -299,11 +308,14 @@ func (t *transport) decideWelcome(greeting hello) welcome {
 	case !slices.Equal(greeting.Members, members.getNames()):
 		return refuse("node %s has the peers %q, not %q", name, members.getNames(), greeting.Members)
 	case theirs.Entry != members.Entry || theirs.Instance != members.Instance:
-		return refuse("node %s has the membership of log index %d, not %d", name, members.Entry.Index, theirs.Entry.Index)
+		return refuse("node %s has the membership of log index %d, not %d", name, members.Entry.Index,
+			theirs.Entry.Index)
 	case t.node.getGroupMismatch() != nil:
-		return refuse("the data directory of node %s is of another membership than its peers %q", name, members.getNames())
+		return refuse("the data directory of node %s is of another membership than its peers %q", name,
+			members.getNames())
 	case greeting.To != members.self || !slices.Contains(members.listOthers(), greeting.From):
-		return refuse("node %s is member %d, but the connection is from member %d to member %d", name, members.self, greeting.From, greeting.To)
+		return refuse("node %s is member %d, but the connection is from member %d to member %d", name, members.self,
+			greeting.From, greeting.To)
 	case greeting.Purpose > purposeCheckpoint:
 		return refuse("unknown connection purpose %d", greeting.Purpose)
 	}
@@ -311,21 +323,28 @@ func (t *transport) decideWelcome(greeting hello) welcome {
 		return refuse("%v", err)
 	}
 	if greeting.Purpose == purposePoll && greeting.IsProbe {
-		return welcome{Report: t.node.reporter.getReport(), IsProbe: true}
+		return handshakeResponse{Report: t.node.reporter.getReport(), IsProbe: true}
 	}
 	instance := t.node.reporter.getReport().Identity.Instance
-	// This precedes answerPoll, so a stamp with the new PollCount travels with the new incarnation.
-	isAdmitted, incarnations := t.node.incarnations.admitHandshake(greeting.From, greeting.Incarnations, instance, greeting.Instance), t.node.incarnations.list()
+	// This precedes answerPoll, so a peerHeader with the new PollCount travels with the new incarnation.
+	isAdmitted, incarnations := t.node.incarnations.admitHandshake(greeting.From, greeting.Incarnations, instance,
+		greeting.Instance), t.node.incarnations.list()
 	switch {
 	case !isAdmitted:
-		return welcome{Refusal: fmt.Sprintf("node %s knows of a newer process under the name of either end", name), Incarnations: incarnations}
+		return handshakeResponse{
+			Refusal:      fmt.Sprintf("node %s knows of a newer process under the name of either end", name),
+			Incarnations: incarnations,
+		}
 	case greeting.Purpose == purposePoll:
-		return welcome{Report: t.node.reporter.answerPoll(greeting.From, greeting.Boot), Incarnations: incarnations}
+		return handshakeResponse{
+			Report: t.node.reporter.answerPoll(greeting.From, greeting.Boot), Incarnations: incarnations,
+		}
 	case t.getLink(greeting.From, purposeControl) == nil:
-		return welcome{IsJoining: true}
+		return handshakeResponse{IsJoining: true}
 	}
 	if greeting.Instance != instance {
-		return refuse("node %s belongs to instance %d of cluster %q, not %d", name, instance, t.cluster, greeting.Instance)
+		return refuse("node %s belongs to instance %d of cluster %q, not %d", name, instance, t.cluster,
+			greeting.Instance)
 	}
-	return welcome{Incarnations: incarnations}
+	return handshakeResponse{Incarnations: incarnations}
 }

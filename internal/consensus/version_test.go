@@ -13,7 +13,9 @@ import (
 
 func (c *testCluster) waitForLogText(index int, text string) {
 	c.t.Helper()
-	testsupport.WaitUntil(c.t, time.Minute, "the log holds "+text, func() bool { return strings.Contains(c.nodes[index].log.String(), text) })
+	testsupport.WaitUntil(c.t, time.Minute, "the log holds "+text, func() bool {
+		return strings.Contains(c.nodes[index].log.String(), text)
+	})
 }
 
 func TestSupportedVersionNeedsEveryMember(t *testing.T) {
@@ -21,7 +23,9 @@ func TestSupportedVersionNeedsEveryMember(t *testing.T) {
 	c := newTestCluster(t, codec.V2, 3)
 	waitForVersion := func(expected version.Number) {
 		t.Helper()
-		testsupport.WaitUntil(t, time.Minute, "the version changes", func() bool { return c.getProcess(0).GetSupportedVersion() == expected })
+		testsupport.WaitUntil(t, time.Minute, "the version changes", func() bool {
+			return c.getProcess(0).GetSupportedVersion() == expected
+		})
 	}
 	c.startAll()
 	waitForVersion(version.Current)
@@ -59,7 +63,9 @@ func TestConnectedPeerIsDroppedWhenItsBuildBecomesTooOld(t *testing.T) {
 	c := newTestCluster(t, codec.V2, 3)
 	c.startAll()
 	testsupport.RequireNoError(t, c.getProcess(0).disk.RequireVersion(version.Current+1))
-	testsupport.WaitUntil(t, testTimeout, "no peer is connected", func() bool { return len(c.getProcess(0).ListConnectedPeers()) == 0 })
+	testsupport.WaitUntil(t, testTimeout, "no peer is connected", func() bool {
+		return len(c.getProcess(0).ListConnectedPeers()) == 0
+	})
 }
 
 func TestPeerOfFirstReleaseIsRefused(t *testing.T) {

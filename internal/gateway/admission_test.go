@@ -40,19 +40,22 @@ func TestOnlyUnsentRequestsAreShedAndRenewalsDoNotWait(t *testing.T) {
 		tasks.Go(func() { service.queue.Run(ctx) })
 		for range writeCount {
 			tasks.Go(func() {
-				if _, err := service.Do(ctx, &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte("k")}}}); errors.Is(err, kv.ErrOverloaded) {
+				if _, err := service.Do(ctx,
+					&kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte("k")}}}); errors.Is(err, kv.ErrOverloaded) {
 					shedCount.Add(1)
 				}
 			})
 		}
 		synctest.Wait()
 		start := time.Now()
-		if _, err := service.Do(ctx, &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{1}}}); err != nil || time.Since(start) > 0 {
+		if _, err := service.Do(ctx, &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{1}}}); err != nil ||
+			time.Since(start) > 0 {
 			t.Errorf("a renewal waited %v behind the writes; error: %v", time.Since(start), err)
 		}
 		tasks.Wait()
 		if shed, sent := shedCount.Load(), pool.requestCount.Load(); shed == 0 || shed+sent != writeCount {
-			t.Errorf("%d writes were shed and %d sent, expected some to be shed and the rest of %d to be sent", shed, sent, writeCount)
+			t.Errorf("%d writes were shed and %d sent, expected some to be shed and the rest of %d to be sent", shed,
+				sent, writeCount)
 		}
 	})
 }

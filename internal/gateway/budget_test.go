@@ -29,13 +29,15 @@ func TestUnreadEventsStayInHistory(t *testing.T) {
 	}
 	for _, session := range sessions[1:] {
 		s.attachWatch(session, 1, "key")
-		if revisions, ended := s.receiveEvents(session, putCount); len(ended) > 0 || !slices.Equal(revisions[1], expected) {
+		if revisions, ended := s.receiveEvents(session, putCount); len(ended) > 0 ||
+			!slices.Equal(revisions[1], expected) {
 			t.Fatalf("a client that reads got %v and %v; expected %v", revisions, ended, expected)
 		}
 		session.Close()
 	}
 	if used := shared.GetUsage().Used[budget.Updates]; used == 0 || used > 4<<20 {
-		t.Fatalf("the client that does not read holds %d bytes; expected about one batch of its %d", used, watchCount*putCount*valueBytes)
+		t.Fatalf("the client that does not read holds %d bytes; expected about one batch of its %d", used,
+			watchCount*putCount*valueBytes)
 	}
 
 	revisions, ended := s.receiveEvents(sessions[0], watchCount*putCount)
@@ -44,7 +46,8 @@ func TestUnreadEventsStayInHistory(t *testing.T) {
 			t.Fatalf("watch %d got %v and %v once it was read; expected %v", id+1, revisions[id+1], ended, expected)
 		}
 	}
-	if sessions[0].Close(); shared.GetUsage().Used != (budget.Limits{}) {
+	sessions[0].Close()
+	if shared.GetUsage().Used != (budget.Limits{}) {
 		t.Fatalf("%v remains in use", shared.GetUsage().Used)
 	}
 }
@@ -85,7 +88,8 @@ func TestLargeRevisionsArriveWholeAndInOrder(t *testing.T) {
 			}
 		})
 	}
-	if readers.Wait(); shared.GetUsage().Used != (budget.Limits{}) {
+	readers.Wait()
+	if shared.GetUsage().Used != (budget.Limits{}) {
 		t.Fatalf("%v remains in use", shared.GetUsage().Used)
 	}
 }

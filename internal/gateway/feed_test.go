@@ -38,7 +38,7 @@ func followRevisions(ctx context.Context, session kv.Session, next, last kv.Revi
 }
 
 func (s *site) countSourceWatches() (count int64) {
-	for _, status := range s.monitor.Source.GetView().GetFresh() {
+	for _, status := range s.monitor.Source.GetView().GetRecent() {
 		for _, clients := range status.Groups {
 			count += clients.WatchCount
 		}
@@ -94,4 +94,26 @@ func TestWatchesOfTheSameKeysShareOneWatchOnANode(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestProgressRequestsShareTheScansOfALargeSession(t *testing.T) {
+	t.Parallel()
+	const watchCount, requestCount, minInterval = 5000, 5, 100 * time.Millisecond
+	s := startSite(t)
+	service, sessions := s.openSessions()
+	session := sessions[0]
+	s.putValue(service, "other", nil)
+	for id := range kv.WatchID(watchCount) {
+		s.attachWatch(session, id+1, fmt.Sprint("idle/", id))
+	}
+	start := time.Now()
+	for range 1 + requestCount {
+		testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{RequestProgress: true}))
+		_, err := session.Receive(s.ctx)
+		testsupport.RequireNoError(t, err)
+	}
+	// One of the updates may be a heartbeat that was due anyway.
+	if elapsed, expected := time.Since(start), (requestCount-1)*minInterval; elapsed < expected {
+		t.Errorf("%d progress updates took %v, expected at least %v", 1+requestCount, elapsed, expected)
+	}
 }

@@ -19,7 +19,9 @@ import (
 var placeholderEndpoints = []string{"gateway:1", "gateway:2", "gateway:3"}
 
 // ConnectForwarder is Connect for a node, whose pool connects to the gateways that listGateways returns at each dial.
-func ConnectForwarder(ctx context.Context, listGateways func() []string, dial network.DialFunc, logger *slog.Logger) (*Service, error) {
+func ConnectForwarder(
+	ctx context.Context, listGateways func() []string, dial network.DialFunc, logger *slog.Logger,
+) (*Service, error) {
 	return connectService(ctx, func() client.Config {
 		return client.Config{
 			Clusters: []client.Cluster{{Protocol: codec.V1.String(), Endpoints: placeholderEndpoints}},

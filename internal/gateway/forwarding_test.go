@@ -60,8 +60,10 @@ func (s *site) requireServed(address string) {
 	events, err := libraryWatch.Next(ctx)
 	read, readErr := etcd.Get(ctx, "key")
 	testsupport.RequireNoError(s.tb, errors.Join(err, readErr))
-	if len(events) != 1 || events[0].KV.ModRevision != written.Revision || read.Kvs[0].ModRevision != int64(written.Revision) {
-		s.tb.Fatalf("the library's watch delivered %v and a read %v, expected revision %d", events, read.Kvs, written.Revision)
+	if len(events) != 1 || events[0].KV.ModRevision != written.Revision ||
+		read.Kvs[0].ModRevision != int64(written.Revision) {
+		s.tb.Fatalf("the library's watch delivered %v and a read %v, expected revision %d", events, read.Kvs,
+			written.Revision)
 	}
 }
 
@@ -88,8 +90,10 @@ func TestRetiredNodesServeClientsThatWereOffline(t *testing.T) {
 			return err
 		}
 		const expected = "[{127.0.0.1 cutover 1 0 } {127.0.0.2 clientv3 1 0 }]"
-		if hosts, cluster := fmt.Sprint(status.Sites[0].EtcdHosts), both.GetStatus().Cluster; hosts != expected || cluster != s.Target.Name {
-			return fmt.Errorf("the hosts are %s and the client of both is on %s, expected %s and the target", hosts, cluster, expected)
+		if hosts, cluster := fmt.Sprint(status.Sites[0].EtcdHosts), both.GetStatus().Cluster; hosts != expected ||
+			cluster != s.Target.Name {
+			return fmt.Errorf("the hosts are %s and the client of both is on %s, expected %s and the target", hosts,
+				cluster, expected)
 		}
 		return nil
 	})
@@ -100,12 +104,16 @@ func TestRetiredNodeRestartsWithoutQuorum(t *testing.T) {
 	s := startSite(t)
 	s.runSteps("seed", "move all", "promote")
 	nodes := s.testbed.Select(0, testbed.RoleSource)
-	index := slices.IndexFunc(s.monitor.Source.GetView().Nodes, func(node cluster.NodeView) bool { return !node.Status.IsLeader })
+	index := slices.IndexFunc(s.monitor.Source.GetView().Nodes, func(node cluster.NodeView) bool {
+		return !node.Status.IsLeader
+	})
 	restartUnaware := nodes[index : index+1].Kill()
 	s.runSteps("retire")
 	other := (index + 1) % len(nodes)
 	restartAware := nodes[other : other+1].Kill()
-	slices.DeleteFunc(slices.Clone(nodes), func(node *testbed.Process) bool { return node == nodes[index] || node == nodes[other] }).Terminate()
+	slices.DeleteFunc(slices.Clone(nodes), func(node *testbed.Process) bool {
+		return node == nodes[index] || node == nodes[other]
+	}).Terminate()
 
 	restartUnaware()
 	s.requireServed(s.Source.Endpoints[index])
@@ -136,16 +144,23 @@ func TestWriteTakesEffectOnceOnEveryPath(t *testing.T) {
 	for _, address := range []string{s.ListGateways()[0], s.Source.Endpoints[1]} {
 		repeated, err := send(codec.V1, address, request)
 		if err != nil || repeated.Revision != first.Revision {
-			t.Fatalf("the repetition at %s returned %v and %v, expected revision %d", address, repeated, err, first.Revision)
+			t.Fatalf("the repetition at %s returned %v and %v, expected revision %d", address, repeated, err,
+				first.Revision)
 		}
 		fenced := *request
 		fenced.ID.Sequence, fenced.GroupEpoch = 2, 1
-		if _, err := send(codec.V1, address, &fenced); !errors.Is(err, kv.ErrFenced) || kv.ConvertError(err).Assignment.Cluster != s.Target.Name {
-			t.Errorf("a write of an old group epoch at %s returned %v, expected the assignment to the target", address, err)
+		if _, err := send(codec.V1, address, &fenced); !errors.Is(err, kv.ErrFenced) ||
+			kv.ConvertError(err).Assignment.Cluster != s.Target.Name {
+			t.Errorf("a write of an old group epoch at %s returned %v, expected the assignment to the target", address,
+				err)
 		}
-		ahead := &kv.Request{GetRevision: &kv.RevisionRequest{}, Monotonic: true, Floor: first.Revision + 1000, Timeout: 300 * time.Millisecond}
+		ahead := &kv.Request{
+			GetRevision: &kv.RevisionRequest{}, Monotonic: true, Floor: first.Revision + 1000,
+			Timeout: 300 * time.Millisecond,
+		}
 		if response, err := send(codec.V1, address, ahead); err == nil {
-			t.Errorf("a read at %s with floor %d returned revision %d", address, ahead.Floor, response.Revision)
+			t.Errorf("a read at %s with minimum revision %d returned revision %d", address, ahead.Floor,
+				response.Revision)
 		}
 	}
 }
@@ -153,7 +168,8 @@ func TestWriteTakesEffectOnceOnEveryPath(t *testing.T) {
 // openRawWatch returns a stream that nothing reopens.
 func (s *site) openRawWatch(address string) pb.Watch_WatchClient {
 	s.tb.Helper()
-	stream, err := pb.NewWatchClient(s.connectEtcd([]string{address}).ActiveConnection()).Watch(s.ctx, grpc.WaitForReady(true))
+	stream, err := pb.NewWatchClient(s.connectEtcd([]string{address}).ActiveConnection()).Watch(s.ctx,
+		grpc.WaitForReady(true))
 	testsupport.RequireNoError(s.tb, err)
 	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}
 	testsupport.RequireNoError(s.tb, stream.Send(&pb.WatchRequest{RequestUnion: create}))
@@ -175,7 +191,7 @@ func (s *site) waitForGatewayWatches(count int64) {
 	s.tb.Helper()
 	s.waitUntil(func() error {
 		var actual int64
-		for _, status := range s.monitor.Target.GetView().GetFresh() {
+		for _, status := range s.monitor.Target.GetView().GetRecent() {
 			for _, group := range status.Groups {
 				actual += group.WatchCount
 			}
@@ -218,7 +234,9 @@ func TestRetireNeedsEachNodeToReachAGateway(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	s.runSteps("seed", "move all", "promote")
-	index := slices.IndexFunc(s.monitor.Source.GetView().Nodes, func(node cluster.NodeView) bool { return !node.Status.IsLeader })
+	index := slices.IndexFunc(s.monitor.Source.GetView().Nodes, func(node cluster.NodeView) bool {
+		return !node.Status.IsLeader
+	})
 	heal := s.testbed.Select(0, testbed.RoleSource)[index : index+1].Partition(fault.ClassLink)
 	s.waitUntil(func() error {
 		if status := s.monitor.Source.GetView().Nodes[index].Status; status.Forwarding.IsReady {

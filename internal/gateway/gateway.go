@@ -38,7 +38,9 @@ type Service struct {
 // Connect returns a Service once each client of its pool has reached a node that holds data.
 // It fails if they found different keyspaces. keyspace is client.Config.Keyspace.
 // logger gets the later refusals of another keyspace.
-func Connect(ctx context.Context, clusters []client.Cluster, keyspace kv.KeyspaceID, dial network.DialFunc, logger *slog.Logger) (*Service, error) {
+func Connect(
+	ctx context.Context, clusters []client.Cluster, keyspace kv.KeyspaceID, dial network.DialFunc, logger *slog.Logger,
+) (*Service, error) {
 	return connectService(ctx, func() client.Config {
 		return client.Config{Clusters: clusters, Keyspace: keyspace, Dial: dial, Logger: logger}
 	})

@@ -29,14 +29,18 @@ func TestSlowStreamDelaysNoOther(t *testing.T) {
 	s := startSite(t)
 	endpoints := s.ListGateways()[:1]
 	// These streams are not resumed, so they must not identify as clientv3, whose streams end after an outage of 1 s.
-	stalling, err := grpc.NewClient(endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	stalling, err := grpc.NewClient(endpoints[0], grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(64<<10))
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { stalling.Close() })
 	var stalled []pb.Watch_WatchClient
 	for range stalledCount {
 		stream, err := pb.NewWatchClient(stalling).Watch(s.ctx, grpc.WaitForReady(true), grpc.MaxCallRecvMsgSize(1<<30))
 		testsupport.RequireNoError(t, err)
-		testsupport.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}}))
+		testsupport.RequireNoError(t,
+			stream.Send(&pb.WatchRequest{
+				RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}},
+			}))
 		_, err = stream.Recv()
 		testsupport.RequireNoError(t, err)
 		stalled = append(stalled, stream)
@@ -52,7 +56,10 @@ func TestSlowStreamDelaysNoOther(t *testing.T) {
 
 	// The stalled streams have lost nothing, and their progress does not overtake their events.
 	for _, stream := range stalled {
-		testsupport.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}))
+		testsupport.RequireNoError(t,
+			stream.Send(&pb.WatchRequest{
+				RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}},
+			}))
 		var received []int64
 		for {
 			response, err := stream.Recv()
@@ -80,8 +87,10 @@ func TestShutdownFailsNoCall(t *testing.T) {
 	stopped := make(chan error, 1)
 	go func() {
 		stopped <- gateway.Serve(ctx, listener, gateway.Config{
-			Site: s.Site, Own: s.ListAllGateways()[0], Dial: network.DialTCP, Source: s.monitor.Source, Target: s.monitor.Target,
-			Queue: admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true}, Logger: slog.New(slog.DiscardHandler),
+			Site: s.Site, Own: s.ListAllGateways()[0], Dial: network.DialTCP, Source: s.monitor.Source,
+			Target: s.monitor.Target,
+			Queue:  admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true},
+			Logger: slog.New(slog.DiscardHandler),
 		})
 	}()
 	etcd := s.connectEtcd([]string{listener.Addr().String()})
@@ -104,7 +113,8 @@ func BenchmarkLatency(b *testing.B) {
 	// Like the gateways' pools, the direct clients are spread over the nodes.
 	var libraries []*client.Client
 	for _, endpoint := range s.Target.Endpoints {
-		library, err := client.New(s.ctx, client.Config{Clusters: []client.Cluster{{Protocol: "v2", Endpoints: []string{endpoint}}}})
+		library, err := client.New(s.ctx,
+			client.Config{Clusters: []client.Cluster{{Protocol: "v2", Endpoints: []string{endpoint}}}})
 		testsupport.RequireNoError(b, err)
 		b.Cleanup(library.Close)
 		libraries = append(libraries, library)

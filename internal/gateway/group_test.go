@@ -23,7 +23,7 @@ func dialFrom(host string) grpc.DialOption {
 }
 
 func countWatches(view cluster.View, group string) (count int64) {
-	for _, status := range view.GetFresh() {
+	for _, status := range view.GetRecent() {
 		for _, clients := range status.Groups {
 			if clients.Group == group {
 				count += clients.WatchCount
@@ -44,7 +44,8 @@ func (s *site) waitForClients(group string, expected [2]int64) {
 		groups := status.Sites[0].Groups
 		found := groups[slices.IndexFunc(groups, func(listed core.GroupStatus) bool { return listed.Group == group })]
 		if actual := [2]int64{found.SourceClientCount, found.TargetClientCount}; actual != expected {
-			return fmt.Errorf("group %q has %v clients on the source and the target, expected %v", group, actual, expected)
+			return fmt.Errorf("group %q has %v clients on the source and the target, expected %v", group, actual,
+				expected)
 		}
 		return nil
 	})
@@ -55,7 +56,8 @@ func TestGroupOfStockClientsMovesByItself(t *testing.T) {
 	s := startSite(t, plan.EtcdGroup{Group: "billing", Networks: []string{"127.2.0.0/24"}})
 	node, gateway := s.Source.Endpoints[:1], s.ListGateways()[:1]
 	clients := []*clientv3.Client{
-		s.connectEtcd(node, dialFrom("127.2.0.1")), s.connectEtcd(gateway, dialFrom("127.2.0.2")), s.connectEtcd(gateway),
+		s.connectEtcd(node, dialFrom("127.2.0.1")), s.connectEtcd(gateway, dialFrom("127.2.0.2")),
+		s.connectEtcd(gateway),
 	}
 	var watches []clientv3.WatchChan
 	for index, etcd := range clients {

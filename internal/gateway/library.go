@@ -16,8 +16,9 @@ const (
 	forwarderName = "forwarding node"
 )
 
-// SetSite lets s serve library clients, and must precede Open. They see it as a cluster called name, so a client that lists
-// the site's clusters too prefers those. getSite returns the site's newest known state, or nil, and must not block.
+// SetSite lets s serve library clients, and must precede Open. They see it as a cluster called name, so a client that
+// lists the site's clusters too prefers those. getSite returns the site's newest known state, or nil, and must not
+// block.
 func (s *Service) SetSite(name kv.ClusterName, getSite func() *replication.Control) {
 	s.name, s.getSite = name, getSite
 }

@@ -43,8 +43,11 @@ func TestRefusalsAtTheSessionLimitAreLogged(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	var original syscall.Rlimit
 	testsupport.RequireNoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
-	testsupport.RequireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorCount, Max: original.Max}))
-	restoreLimit := sync.OnceFunc(func() { testsupport.RequireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)) })
+	testsupport.RequireNoError(t,
+		syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorCount, Max: original.Max}))
+	restoreLimit := sync.OnceFunc(func() {
+		testsupport.RequireNoError(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original))
+	})
 	defer restoreLimit()
 
 	var output bytes.Buffer
@@ -53,8 +56,10 @@ func TestRefusalsAtTheSessionLimitAreLogged(t *testing.T) {
 	stopped := make(chan error, 1)
 	go func() {
 		stopped <- gateway.Serve(ctx, listener, gateway.Config{
-			Site: s.Site, Own: s.ListAllGateways()[0], Dial: network.DialTCP, Source: s.monitor.Source, Target: s.monitor.Target,
-			Queue: admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true}, Logger: slog.New(slog.NewTextHandler(&output, nil)),
+			Site: s.Site, Own: s.ListAllGateways()[0], Dial: network.DialTCP, Source: s.monitor.Source,
+			Target: s.monitor.Target,
+			Queue:  admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true},
+			Logger: slog.New(slog.NewTextHandler(&output, nil)),
 		})
 	}()
 	var connections []net.Conn
@@ -76,7 +81,8 @@ func TestRefusalsAtTheSessionLimitAreLogged(t *testing.T) {
 	testsupport.RequireNoError(t, <-stopped)
 
 	log := output.String()
-	if expected := fmt.Sprintf("limit=%d refused_count=1\n", maxClientCount); !strings.Contains(log, "level=WARN") || !strings.Contains(log, expected) {
+	if expected := fmt.Sprintf("limit=%d refused_count=1\n", maxClientCount); !strings.Contains(log, "level=WARN") ||
+		!strings.Contains(log, expected) {
 		t.Errorf("the log is %q; expected a warning with %q", log, expected)
 	}
 	if lineCount := strings.Count(log, "\n"); lineCount > maxLineCount {

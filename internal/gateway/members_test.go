@@ -19,7 +19,8 @@ func TestEndpointsReportWhatEtcdctlNeeds(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 		expectedIDs["http://"+endpoint], terms[status.Header.RaftTerm] = status.Header.MemberId, true
 		if alarms, err := etcd.AlarmList(s.ctx); err != nil || len(alarms.Alarms) > 0 || status.DbSize == 0 {
-			t.Errorf("%s has the alarms %v (error %v) and size %d, expected no alarm and a positive size", endpoint, alarms, err, status.DbSize)
+			t.Errorf("%s has the alarms %v (error %v) and size %d, expected no alarm and a positive size", endpoint,
+				alarms, err, status.DbSize)
 		}
 	}
 	if len(terms) != 1 {

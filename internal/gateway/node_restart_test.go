@@ -19,7 +19,9 @@ func TestNodeShutdownFailsNoCall(t *testing.T) {
 	s := startSite(t)
 	process := s.testbed.Select(0, testbed.RoleSource)[0]
 	testbed.Processes{process}.Kill()
-	child, err := testbed.StartChild(os.Args[0], process.Arguments, process.LogPath, func(output io.Reader) { _, _ = io.Copy(io.Discard, output) })
+	child, err := testbed.StartChild(os.Args[0], process.Arguments, process.LogPath, func(output io.Reader) {
+		_, _ = io.Copy(io.Discard, output)
+	})
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(child.Kill)
 	etcd := s.connectEtcd(s.Source.Endpoints[:1])

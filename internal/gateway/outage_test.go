@@ -58,9 +58,12 @@ func TestClientLeavesAnIsolatedGateway(t *testing.T) {
 
 	isIsolated.Store(true)
 	s.expectEvent(watch, s.putKey(s.connectEtcd([]string{healthy}), "key", "during the partition"))
-	testsupport.WaitUntil(t, waitTimeout, "the outage lasts 4 s", func() bool { return table.GetOutage() > 4*time.Second })
+	testsupport.WaitUntil(t, waitTimeout, "the outage lasts 4 s", func() bool {
+		return table.GetOutage() > 4*time.Second
+	})
 	s.expectEvent(watch, s.putKey(etcd, "key", "with both endpoints"))
-	if _, err := s.connectEtcd([]string{isolated}).Put(clientv3.WithRequireLeader(s.ctx), "key", "refused"); !errors.Is(err, rpctypes.ErrNoLeader) {
+	if _, err := s.connectEtcd([]string{isolated}).Put(clientv3.WithRequireLeader(s.ctx), "key",
+		"refused"); !errors.Is(err, rpctypes.ErrNoLeader) {
 		t.Fatalf("a require-leader put returned %v, expected %v", err, rpctypes.ErrNoLeader)
 	}
 }

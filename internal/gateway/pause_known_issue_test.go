@@ -20,11 +20,13 @@ func TestKnownIssuePausedGatewayStallsClientv3(t *testing.T) {
 	s := startSite(t)
 	gateways := s.ListGateways()
 	// gRPC raises the interval to 10 s.
-	etcd := s.connectEtcd(gateways, grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 500 * time.Millisecond, Timeout: time.Second}))
+	etcd := s.connectEtcd(gateways,
+		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: 500 * time.Millisecond, Timeout: time.Second}))
 	usedGateways := map[string]bool{}
 	for len(usedGateways) < len(gateways) {
 		var server peer.Peer
-		_, err := pb.NewMaintenanceClient(etcd.ActiveConnection()).Status(s.ctx, &pb.StatusRequest{}, grpc.WaitForReady(true), grpc.Peer(&server))
+		_, err := pb.NewMaintenanceClient(etcd.ActiveConnection()).Status(s.ctx, &pb.StatusRequest{},
+			grpc.WaitForReady(true), grpc.Peer(&server))
 		testsupport.RequireNoError(t, s.ctx.Err())
 		if err == nil {
 			usedGateways[server.Addr.String()] = true

@@ -22,7 +22,8 @@ import (
 const (
 	// poolSize spreads the watches, and the requests of a high load, over the nodes.
 	poolSize = 8
-	// A client takes batchRequestCount requests before the next takes any, so that they share packets and read barriers.
+	// A client takes batchRequestCount requests before the next takes any, so that they share packets and read
+	// barriers.
 	batchRequestCount = 64
 	// groupConnectTimeout bounds one attempt to connect the pools of new groups.
 	groupConnectTimeout = 5 * time.Second
@@ -93,7 +94,8 @@ func (p *pool) getKeyspace() kv.KeyspaceID { return p.clients[0].GetStatus().Key
 func (p *pool) checkKeyspace(expected kv.KeyspaceID) error {
 	for _, library := range p.clients {
 		if other := library.GetStatus().Keyspace; other != expected {
-			return fmt.Errorf("%w: the gateway found the keyspaces %d and %d", client.ErrKeyspaceMismatch, expected, other)
+			return fmt.Errorf("%w: the gateway found the keyspaces %d and %d", client.ErrKeyspaceMismatch, expected,
+				other)
 		}
 	}
 	return nil
@@ -169,7 +171,8 @@ func (s *Service) UpdateGroups(ctx context.Context, rules []kv.EtcdGroup) error 
 // followTopology gives the pools the site's topology and applies its groups, or planned while there is none.
 func (s *Service) followTopology(ctx context.Context, planned []kv.EtcdGroup, logger *slog.Logger) {
 	if site := s.getSite(); site != nil && site.Topology.Version != 0 {
-		if s.topology.Store(&site.Topology); !site.Topology.IsNodesOnly {
+		s.topology.Store(&site.Topology)
+		if !site.Topology.IsNodesOnly {
 			planned = site.Topology.EtcdGroups
 		}
 	}
@@ -182,7 +185,9 @@ func (s *Service) followTopology(ctx context.Context, planned []kv.EtcdGroup, lo
 func (s *Service) listGroupLoads(queue *admission.Queue) (groups []replication.GroupClients) {
 	for _, name := range append([]string{kv.GatewayGroup}, slices.Sorted(maps.Keys(s.groups.Load().byGroup))...) {
 		load := queue.GetLoad(name)
-		groups = append(groups, replication.GroupClients{Group: name, ShedCount: load.ShedCount, QueueDelay: load.QueueDelay})
+		groups = append(groups, replication.GroupClients{
+			Group: name, ShedCount: load.ShedCount, QueueDelay: load.QueueDelay,
+		})
 	}
 	return groups
 }

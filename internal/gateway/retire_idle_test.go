@@ -12,7 +12,8 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// Every client of the target has an idle session on the source, and dials again if that ends before it learns of the retire.
+// Every client of the target has an idle session on the source, and dials again if that ends before it learns of the
+// retire.
 func TestRetiredNodeLetsClientsCloseTheirIdleSessions(t *testing.T) {
 	s := startSite(t)
 	s.runSteps("seed", "move all", "promote")

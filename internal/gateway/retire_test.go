@@ -26,9 +26,10 @@ import (
 // connectFromHost opens a client whose connections come from the loopback address host.
 func (s *site) connectFromHost(host string, endpoints []string) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(host)}}
-	etcd := s.connectEtcd(endpoints, grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		return dialer.DialContext(ctx, "tcp", address)
-	}))
+	etcd := s.connectEtcd(endpoints,
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			return dialer.DialContext(ctx, "tcp", address)
+		}))
 	s.putKey(etcd, host, "")
 }
 
@@ -58,7 +59,9 @@ func TestNextMigrationKeepsMembersAndClusterID(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 		return response.Header.ClusterId
 	}
-	clusterIDs := []uint64{getClusterID(s.Source.Endpoints[0]), getClusterID(s.Source.Endpoints[1]), getClusterID(s.ListGateways()[0])}
+	clusterIDs := []uint64{
+		getClusterID(s.Source.Endpoints[0]), getClusterID(s.Source.Endpoints[1]), getClusterID(s.ListGateways()[0]),
+	}
 	s.runSteps("seed", "move all", "promote", "retire")
 
 	listenOnLoopback := func() net.Listener {
@@ -69,23 +72,28 @@ func TestNextMigrationKeepsMembersAndClusterID(t *testing.T) {
 	}
 	listener, next := listenOnLoopback(), s.Site
 	// The next target never answers.
-	next.Source, next.Target.Name, next.Target.Endpoints = s.Target, "next", []string{listenOnLoopback().Addr().String()}
+	next.Source, next.Target.Name, next.Target.Endpoints = s.Target, "next",
+		[]string{listenOnLoopback().Addr().String()}
 	next.Bridges = slices.Clone(s.Bridges[:1])
 	next.Bridges[0].Gateway = listener.Addr().String()
-	target := cluster.New(cluster.Address{Format: next.Target.Version, Endpoints: next.Target.Endpoints}, network.DialTCP)
+	target := cluster.New(cluster.Address{Format: next.Target.Version, Endpoints: next.Target.Endpoints},
+		network.DialTCP)
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	serving.Go(func() {
 		if err := gateway.Serve(t.Context(), listener, gateway.Config{
 			Site: next, Own: next.ListAllGateways()[0], Dial: network.DialTCP, Source: s.monitor.Target, Target: target,
-			Queue: admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true}, Logger: slog.New(slog.DiscardHandler),
+			Queue: admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true},
+			Logger: slog.New(slog.DiscardHandler),
 		}); err != nil {
 			t.Error(err)
 		}
 	})
 	testsupport.RequireNoError(t, s.checkMembers(s.connectEtcd(next.ListGateways()), next.ListGateways()))
-	if clusterIDs = append(clusterIDs, getClusterID(next.ListGateways()[0])); len(slices.Compact(slices.Clone(clusterIDs))) != 1 {
-		t.Errorf("two nodes, a gateway and a gateway of the next migration have the cluster IDs %x, expected one", clusterIDs)
+	clusterIDs = append(clusterIDs, getClusterID(next.ListGateways()[0]))
+	if len(slices.Compact(slices.Clone(clusterIDs))) != 1 {
+		t.Errorf("two nodes, a gateway and a gateway of the next migration have the cluster IDs %x, expected one",
+			clusterIDs)
 	}
 }
 
@@ -117,7 +125,8 @@ func TestSourceThatReturnsEmptyFailsNoCall(t *testing.T) {
 	// A client that knows only the source is told why it is not served.
 	sourceOnly := pb.NewKVClient(s.connectEtcd(s.Source.Endpoints).ActiveConnection())
 	s.waitUntil(func() error {
-		if _, err := sourceOnly.Range(s.ctx, &pb.RangeRequest{Key: []byte("key")}); !strings.Contains(fmt.Sprint(err), "cutover init") {
+		if _, err := sourceOnly.Range(s.ctx, &pb.RangeRequest{Key: []byte("key")}); !strings.Contains(fmt.Sprint(err),
+			"cutover init") {
 			return fmt.Errorf("a read returned %w, expected an error that names cutover init", err)
 		}
 		return nil
@@ -126,7 +135,8 @@ func TestSourceThatReturnsEmptyFailsNoCall(t *testing.T) {
 	// This client first learns of the gateways when it is connected to every node.
 	etcd := s.connectEtcd(s.Source.Endpoints)
 	for range 3 * len(s.Source.Endpoints) {
-		_, err := pb.NewMaintenanceClient(etcd.ActiveConnection()).Status(s.ctx, &pb.StatusRequest{}, grpc.WaitForReady(true))
+		_, err := pb.NewMaintenanceClient(etcd.ActiveConnection()).Status(s.ctx, &pb.StatusRequest{},
+			grpc.WaitForReady(true))
 		testsupport.RequireNoError(t, err)
 	}
 	etcd.SetEndpoints(slices.Concat(s.Source.Endpoints, s.ListGateways())...)

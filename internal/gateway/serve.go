@@ -56,14 +56,16 @@ type Config struct {
 // Serve runs a gateway on listener, which it closes. When ctx ends, it lets its clients leave and returns nil.
 // It completes no handshake until it has reached a cluster, so clients use their other endpoints.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	site, source, target, queue, etcdClients := config.Site, config.Source, config.Target, config.Queue, config.EtcdClients
+	site, source, target, queue, etcdClients := config.Site, config.Source, config.Target, config.Queue,
+		config.EtcdClients
 	defer listener.Close()
 	startupContext, endStartup := context.WithCancel(ctx)
 	clientListener := newStartupListener(startupContext, listener)
 	var clusters []client.Cluster
 	for _, planned := range []plan.Cluster{site.Source, site.Target} {
 		if len(planned.Endpoints) > 0 {
-			clusters = append(clusters, client.Cluster{Protocol: planned.Version.String(), Endpoints: planned.Endpoints})
+			clusters = append(clusters,
+				client.Cluster{Protocol: planned.Version.String(), Endpoints: planned.Endpoints})
 		}
 	}
 	service, err := Connect(ctx, clusters, site.Keyspace, config.Dial, config.Logger)
@@ -91,8 +93,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	member := etcdapi.Member{
 		ProgressNotifyInterval: config.ProgressInterval,
-		Cluster:                string(site.Source.Name), Name: config.Own.Name, ClientURLs: []string{security.GetURL(listener, config.Own.Address)},
-		SiteURLs: append(security.ListURLs(listener, site.ListGateways()...), sourceURLs...),
+		Cluster:                string(site.Source.Name), Name: config.Own.Name,
+		ClientURLs: []string{security.GetURL(listener, config.Own.Address)},
+		SiteURLs:   append(security.ListURLs(listener, site.ListGateways()...), sourceURLs...),
 		WriteSnapshot: func(ctx context.Context, output io.Writer) error {
 			return cluster.WriteBackup(ctx, output, tracker.ListClients()...)
 		},
@@ -124,7 +127,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	getStatus := func() *replication.Status {
 		status := &replication.Status{Node: config.Own.Name, Groups: service.listGroupLoads(queue)}
 		status.Serving = service.IsServing()
-		status.ReachesOnlyTarget = len(source.GetView().GetFresh()) == 0 && len(target.GetView().GetFresh()) > 0
+		status.ReachesOnlyTarget = len(source.GetView().GetRecent()) == 0 && len(target.GetView().GetRecent()) > 0
 		status.Site, status.LibraryHosts = tracker.state.Load(), service.ListLibraryHosts()
 		if site.Source.Version != codec.V1 {
 			// These nodes are in no plan, so nothing else shows that the gateway is in use.
@@ -175,7 +178,7 @@ func ListMembers(site plan.Site, source cluster.View) (members []replication.Etc
 
 func getDataBytes(views []cluster.View) (size int64) {
 	for _, view := range views {
-		for _, status := range view.GetFresh() {
+		for _, status := range view.GetRecent() {
 			size = max(size, status.DataBytes)
 		}
 	}
@@ -197,7 +200,8 @@ func mayBeRetired(site plan.Site, target cluster.View, pool client.Status) bool 
 			continue
 		}
 		isInNextMigration := control.Link.GetMember(site.Source.Name).Name == ""
-		if isInNextMigration || control.IsPrimary(site.Target.Name) && control.Configuration.Mode == replication.ModeStandalone {
+		if isInNextMigration || control.IsPrimary(site.Target.Name) &&
+			control.Configuration.Mode == replication.ModeStandalone {
 			return true
 		}
 	}

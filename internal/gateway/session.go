@@ -17,6 +17,10 @@ import (
 // maxTotalWeight bounds the watches of a gateway, as watch.GetWeight counts them, so that it cannot fill a node.
 const maxTotalWeight = watch.MaxWatchesPerNode / 2
 
+// Progress takes a scan of all watches, and a forwarding node requests it for each of thousands of clients. So two
+// scans are scanIntervalPerWatch apart for each watch, up to maxScanInterval, which is well within a probe's timeout.
+const scanIntervalPerWatch, maxScanInterval = 20 * time.Microsecond, 100 * time.Millisecond
+
 // totalWeight is that of the watches of this process.
 var totalWeight atomic.Int64
 
@@ -35,9 +39,10 @@ type session struct {
 	buffer      *budget.Buffer
 	// ready wakes Receive.
 	ready chan struct{}
-	// heartbeat and notice belong to Receive.
-	heartbeat *time.Timer
-	notice    *kv.Notice
+	// heartbeat, nextScanAt and notice belong to Receive.
+	heartbeat  *time.Timer
+	nextScanAt time.Time
+	notice     *kv.Notice
 
 	mutex   sync.Mutex
 	closed  bool
@@ -92,7 +97,8 @@ func (s *session) CheckWatchLimits(keys kv.KeyRange) *kv.Error {
 func (s *session) checkLimits(keys kv.KeyRange) *kv.Error {
 	switch {
 	case len(s.watches) >= s.getMaxWatchCount():
-		return kv.NewError(kv.CodeLimitExceeded, "session has %d watches; the limit is %d", len(s.watches), s.getMaxWatchCount())
+		return kv.NewError(kv.CodeLimitExceeded, "session has %d watches; the limit is %d", len(s.watches),
+			s.getMaxWatchCount())
 	case totalWeight.Load()+int64(watch.GetWeight(keys)) > maxTotalWeight:
 		return kv.NewError(kv.CodeLimitExceeded, "the gateway has reached its limit of %d watches", maxTotalWeight)
 	}
@@ -156,6 +162,10 @@ func (s *session) pollUpdate(heartbeatDue bool) (*kv.Update, error) {
 	}
 	s.buffer.Flush(s.suspended.Len()+s.resumed.Len() > 0)
 	s.resumeWatches()
+	if delay := time.Until(s.nextScanAt); s.progressDue && !heartbeatDue && delay > 0 {
+		s.progressDue = false
+		s.heartbeat.Reset(delay)
+	}
 	update, progressDue := s.pending, heartbeatDue || s.progressDue || s.notice == nil
 	s.pending, s.pendingBytes, s.progressDue = kv.Update{}, 0, false
 	if !progressDue {
@@ -169,17 +179,19 @@ func (s *session) pollUpdate(heartbeatDue bool) (*kv.Update, error) {
 	for library := range s.iterateLibraries {
 		status.Serving = status.Serving && (library == own || library.GetStatus().Serving)
 	}
-	if notice := s.service.getNotice(&s.hello, status.Serving, status.Keyspace); s.notice == nil || notice != *s.notice {
+	if notice := s.service.getNotice(&s.hello, status.Serving, status.Keyspace); s.notice == nil ||
+		notice != *s.notice {
 		s.notice, update.Notice = &notice, &notice
 	}
 	if site := s.service.getSite(); site != nil {
 		update.Topology = s.hello.Topology.Advance(&site.Topology)
 	}
-	// The floor bounds the cursor of a watch that starts at a future revision.
+	// The minimum revision bounds the cursor of a watch that starts at a future revision.
 	update.Progress = own.GetFloor()
 	for _, w := range s.watches {
 		update.Progress = min(update.Progress, w.getCursor())
 	}
+	s.nextScanAt = time.Now().Add(min(time.Duration(len(s.watches))*scanIntervalPerWatch, maxScanInterval))
 	return &update, nil
 }
 

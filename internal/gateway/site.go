@@ -24,7 +24,9 @@ type siteTracker struct {
 func newSiteTracker(config Config, keyspace kv.KeyspaceID) *siteTracker {
 	planned := config.Site.DescribeTopology()
 	planned.Keyspace = keyspace
-	t := &siteTracker{Follower: cluster.NewFollower(planned, config.Dial, config.Source, config.Target), keyspace: keyspace}
+	t := &siteTracker{
+		Follower: cluster.NewFollower(planned, config.Dial, config.Source, config.Target), keyspace: keyspace,
+	}
 	t.updateState()
 	return t
 }
@@ -37,12 +39,14 @@ func (t *siteTracker) updateState() {
 	t.state.Store(findSiteState(t.keyspace, t.ListViews()...))
 }
 
-// findChangedV1Cluster returns the topology's entry for name if that is a v1 cluster whose members have changed, or else an empty one.
+// findChangedV1Cluster returns the topology's entry for name if that is a v1 cluster whose members have changed, or
+// else an empty one.
 func (t *siteTracker) findChangedV1Cluster(name kv.ClusterName) *kv.ClusterTopology {
 	state := t.state.Load()
 	for _, view := range t.ListViews() {
-		for _, status := range view.GetFresh() {
-			if state != nil && status.Cluster == name && status.Version == codec.V1.String() && status.Membership.IsChanged {
+		for _, status := range view.GetRecent() {
+			if state != nil && status.Cluster == name && status.Version == codec.V1.String() &&
+				status.Membership.IsChanged {
 				return &kv.ClusterTopology{Nodes: state.Topology.ListNodes(name)}
 			}
 		}
@@ -56,7 +60,8 @@ func findSiteState(keyspace kv.KeyspaceID, views ...cluster.View) *replication.C
 	var statuses []*replication.Status
 	for _, view := range views {
 		for _, node := range view.Nodes {
-			if status := node.Status; status != nil && status.Control.IsUsable() && status.Control.Link.Keyspace == keyspace {
+			if status := node.Status; status != nil && status.Control.IsUsable() &&
+				status.Control.Link.Keyspace == keyspace {
 				statuses = append(statuses, status)
 			}
 		}

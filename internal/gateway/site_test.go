@@ -2,7 +2,6 @@ package gateway_test
 
 import (
 	"context"
-	"os"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +15,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -44,19 +44,18 @@ type site struct {
 func startSite(tb testing.TB, etcdGroups ...plan.EtcdGroup) *site {
 	testsupport.SkipIfShort(tb)
 	stalls, startedAt := testsupport.StartStallMeter(tb), time.Now()
-	config := testbed.Config{Binary: os.Args[0], Directory: tb.TempDir(), SiteCount: 1, Groups: []string{"native"}}
+	config := testbed.Config{Groups: []string{"native"}}
 	config.EtcdGroups = etcdGroups
-	bed, err := testbed.Start(config, func(err error) { tb.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(tb, err)
-	tb.Cleanup(func() { bed.Close() })
+	bed := testsite.Start(tb, config)
 	monitor := testbed.StartMonitor(bed.Plan, nil)
 	tb.Cleanup(monitor.Close)
 	ctx, cancel := context.WithTimeout(tb.Context(), 5*waitTimeout)
 	tb.Cleanup(cancel)
 	testsupport.RequireNoError(tb, monitor.WaitUntilReady(ctx))
 	s := &site{
-		Site: bed.Plan.Sites[0], tb: tb, ctx: ctx, testbed: bed, orchestrator: monitor.Orchestrator, monitor: monitor.Sites[0],
-		stalls: stalls, startedAt: startedAt,
+		Site: bed.Plan.Sites[0], tb: tb, ctx: ctx, testbed: bed, orchestrator: monitor.Orchestrator,
+		monitor: monitor.Sites[0],
+		stalls:  stalls, startedAt: startedAt,
 	}
 	tb.Cleanup(s.requireNoRecovery)
 	return s
@@ -76,8 +75,8 @@ func (s *site) runSteps(steps ...string) {
 	}
 }
 
-// requireNoRecovery fails the test if the orchestrator has acted by itself, since no test injects a fault during a migration.
-// Only a detach may follow a stall of the machine, which can hold up the source's disks alone.
+// requireNoRecovery fails the test if the orchestrator has acted by itself, since no test injects a fault during a
+// migration. Only a detach may follow a stall of the machine, which can hold up the source's disks alone.
 func (s *site) requireNoRecovery() {
 	s.tb.Helper()
 	ctx, cancel := context.WithTimeout(context.Background(), waitTimeout) // s.ctx ends before the cleanups.
@@ -127,7 +126,8 @@ func (s *site) expectEvent(watch clientv3.WatchChan, revision int64) {
 			continue
 		}
 		if len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision {
-			s.tb.Fatalf("the watch delivered %v, expected one event at revision %d; error: %v", response.Events, revision, response.Err())
+			s.tb.Fatalf("the watch delivered %v, expected one event at revision %d; error: %v", response.Events,
+				revision, response.Err())
 		}
 		return
 	}

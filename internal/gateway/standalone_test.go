@@ -20,12 +20,14 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/test/securitytest"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func startGateway(tb testing.TB, arguments ...string) {
 	tb.Helper()
-	child, err := testbed.StartChild(os.Args[0], append([]string{"serve", "gateway"}, arguments...), filepath.Join(tb.TempDir(), "log"), func(io.Reader) {})
+	child, err := testbed.StartChild(os.Args[0], append([]string{"serve", "gateway"}, arguments...),
+		filepath.Join(tb.TempDir(), "log"), func(io.Reader) {})
 	testsupport.RequireNoError(tb, err)
 	tb.Cleanup(func() {
 		select {
@@ -47,7 +49,8 @@ func TestGatewayInheritsARetiredAddress(t *testing.T) {
 
 	addresses := s.Source.Endpoints[:2]
 	startGateway(t, "--plan", planPath, "--name", "heir-1", "--listen", addresses[0])
-	startGateway(t, "--name", "heir-2", "--listen", addresses[1], "--cluster", "target", "--version", "v2", "--endpoints", strings.Join(s.Target.Endpoints, ","))
+	startGateway(t, "--name", "heir-2", "--listen", addresses[1], "--cluster", "target", "--version", "v2",
+		"--endpoints", strings.Join(s.Target.Endpoints, ","))
 	startGateway(t, "--plan", planPath, "--name", s.Bridges[0].Name)
 	for _, address := range append(slices.Clone(addresses), s.Bridges[0].Gateway) {
 		s.requireServed(address)
@@ -56,7 +59,8 @@ func TestGatewayInheritsARetiredAddress(t *testing.T) {
 	s.waitUntil(func() error {
 		status, err := s.orchestrator.GetStatus(s.ctx)
 		if err == nil && fmt.Sprint(status.Sites[0].EtcdHosts) != "[{127.0.0.2 clientv3 1 0 }]" {
-			err = fmt.Errorf("the hosts are %v, expected the client of the inherited address", status.Sites[0].EtcdHosts)
+			err = fmt.Errorf("the hosts are %v, expected the client of the inherited address",
+				status.Sites[0].EtcdHosts)
 		}
 		return err
 	})
@@ -98,23 +102,21 @@ func TestRetiredNodeWithoutQuorumFollowsNewGateways(t *testing.T) {
 }
 
 func TestOldAddressesServeLibraryClientsWithTLS(t *testing.T) {
-	testsupport.SkipIfShort(t)
 	t.Parallel()
 	directory := t.TempDir()
-	bed, err := testbed.Start(testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, TLS: true}, func(err error) { t.Error(err) })
-	testsupport.RequireNoError(t, err)
-	defer bed.Close()
-	monitor := testbed.StartMonitor(bed.Plan, securitytest.Issue(t, bed.Plan.Certs, "operator/test"))
-	defer monitor.Close()
-	testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
+	bed := testsite.Start(t, testbed.Config{Directory: directory, TLS: true})
+	monitor := testsite.StartMonitor(t, bed, securitytest.Issue(t, bed.Plan.Certs, "operator/test"))
 	site := bed.Plan.Sites[0]
-	for _, step := range []core.Step{{Action: core.ActionSeed}, {Action: core.ActionPromote}, {Action: core.ActionRetire}} {
+	for _, step := range []core.Step{
+		{Action: core.ActionSeed}, {Action: core.ActionPromote}, {Action: core.ActionRetire},
+	} {
 		testsupport.RequireNoError(t, testbed.WaitUntil(t.Context(), waitTimeout, func(ctx context.Context) error {
 			return getError(monitor.Orchestrator.RunStep(ctx, site.Name, step, nil))
 		}))
 	}
 	bed.Select(0, testbed.RoleSource)[1:].Terminate()
-	startGateway(t, "--plan", filepath.Join(directory, testbed.PlanFile), "--name", site.Bridges[0].Name, "--listen", site.Source.Endpoints[1],
+	startGateway(t, "--plan", filepath.Join(directory, testbed.PlanFile), "--name", site.Bridges[0].Name, "--listen",
+		site.Source.Endpoints[1],
 		"--inherited-identity", certs.GetDirectory(bed.Plan.Certs, certs.GetNode(site.Name, site.Source)))
 
 	credentials, err := client.LoadCredentials(certs.GetDirectory(bed.Plan.Certs, certs.GetDefaultClient(site.Name)))

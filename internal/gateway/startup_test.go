@@ -34,7 +34,8 @@ func TestGatewayThatStartsIsolatedClosesConnections(t *testing.T) {
 	go func() {
 		stopped <- gateway.Serve(t.Context(), listener, gateway.Config{
 			Site: s.Site, Own: s.ListAllGateways()[0], Dial: dial, Source: s.monitor.Source, Target: s.monitor.Target,
-			Queue: admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true}, Logger: slog.New(slog.DiscardHandler),
+			Queue: admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true},
+			Logger: slog.New(slog.DiscardHandler),
 		})
 	}()
 	t.Cleanup(func() { testsupport.RequireNoError(t, <-stopped) })
@@ -58,8 +59,10 @@ func TestGatewayServesOnlyThePinnedKeyspace(t *testing.T) {
 	pinned := s.Site
 	pinned.Keyspace, pinned.Target.Endpoints = 7, nil
 	err = gateway.Serve(s.ctx, listener, gateway.Config{
-		Site: pinned, Own: s.ListAllGateways()[0], Dial: network.DialTCP, Source: s.monitor.Source, Target: s.monitor.Target,
-		Queue: admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true}, Logger: slog.New(slog.DiscardHandler),
+		Site: pinned, Own: s.ListAllGateways()[0], Dial: network.DialTCP, Source: s.monitor.Source,
+		Target: s.monitor.Target,
+		Queue:  admission.NewQueue(), EtcdClients: &etcdconn.Table{IsGateway: true},
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	if !errors.Is(err, client.ErrKeyspaceMismatch) {
 		t.Errorf("Serve returned %v, expected ErrKeyspaceMismatch", err)

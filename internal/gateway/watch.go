@@ -60,7 +60,8 @@ func (w *sessionWatch) moveTo(destination *list.List) {
 	if w.list != nil {
 		w.list.Remove(w.element)
 	}
-	if w.list = destination; destination != nil {
+	w.list = destination
+	if destination != nil {
 		w.element = destination.PushBack(w)
 	}
 }
@@ -85,7 +86,8 @@ func (s *session) addWatch(request kv.WatchRequest) {
 	w := &sessionWatch{request: request, cursor: request.StartRevision - 1}
 	s.watches[request.ID] = w
 	totalWeight.Add(int64(watch.GetWeight(request.Keys)))
-	if s.openSource(w); w.source != nil {
+	s.openSource(w)
+	if w.source != nil {
 		s.pending.CaughtUp = append(s.pending.CaughtUp, request.ID)
 	}
 }
@@ -116,7 +118,8 @@ func (s *session) openSource(w *sessionWatch) {
 
 // handleFeedError applies the end of w's feed, which has delivered every event through cursor.
 func (s *session) handleFeedError(w *sessionWatch, cursor kv.Revision, cause error) {
-	if converted := kv.ConvertError(cause); converted.Code == kv.CodeReplyTooLarge && w.acceptsRevision(converted.RevisionBytes) {
+	if converted := kv.ConvertError(cause); converted.Code == kv.CodeReplyTooLarge &&
+		w.acceptsRevision(converted.RevisionBytes) {
 		w.request.Resume = true
 		s.suspendWatch(w, cursor+1, int(converted.RevisionBytes))
 		return
@@ -141,7 +144,8 @@ func (s *session) queueEvents(w *sessionWatch, batch kv.WatchEvents, size int) {
 	}
 	w.droppedBytes = 0
 	s.pendingBytes += size
-	s.pending.Watches = append(s.pending.Watches, kv.WatchEvents{ID: w.request.ID, Events: events, GapEnd: w.request.GapEnd})
+	s.pending.Watches = append(s.pending.Watches,
+		kv.WatchEvents{ID: w.request.ID, Events: events, GapEnd: w.request.GapEnd})
 	s.progressDue = s.progressDue || w.request.GapEnd != 0
 }
 
@@ -153,7 +157,8 @@ func (s *session) suspendWatch(w *sessionWatch, startRevision kv.Revision, dropp
 	w.moveTo(&s.suspended)
 }
 
-// resumeWatches reopens as many suspended watches as one update has room for, since each costs a node's resending its events.
+// resumeWatches reopens as many suspended watches as one update has room for, since each costs a node's resending its
+// events.
 func (s *session) resumeWatches() {
 	for size := 0; size < maxPendingBytes/2 && s.suspended.Len() > 0 && !s.buffer.IsWaiting(); {
 		w := s.suspended.Front().Value.(*sessionWatch)
@@ -161,7 +166,8 @@ func (s *session) resumeWatches() {
 			return
 		}
 		size += w.droppedBytes
-		if w.moveTo(nil); w.droppedBytes > 0 {
+		w.moveTo(nil)
+		if w.droppedBytes > 0 {
 			w.moveTo(&s.resumed)
 		}
 		s.openSource(w)
@@ -182,7 +188,8 @@ func cloneEvents(events []kv.Event, size int) []kv.Event {
 	events = slices.Clone(events)
 	for index := range events {
 		event := &events[index]
-		if cloneKeyValue(&event.KV); event.Previous != nil {
+		cloneKeyValue(&event.KV)
+		if event.Previous != nil {
 			event.Previous = new(*event.Previous)
 			cloneKeyValue(event.Previous)
 		}

@@ -15,7 +15,9 @@ import (
 
 // openSessions returns a service and enough of its sessions that some share each connection to a node.
 func (s *site) openSessions() (*gateway.Service, []kv.Session) {
-	service, err := gateway.Connect(s.ctx, []client.Cluster{{Protocol: s.Source.Version.String(), Endpoints: s.Source.Endpoints}}, 0, network.DialTCP, nil)
+	service, err := gateway.Connect(s.ctx, []client.Cluster{
+		{Protocol: s.Source.Version.String(), Endpoints: s.Source.Endpoints},
+	}, 0, network.DialTCP, nil)
 	testsupport.RequireNoError(s.tb, err)
 	s.tb.Cleanup(service.Close)
 	sessions := make([]kv.Session, 17)
@@ -34,11 +36,17 @@ func (s *site) putValue(service kv.Service, key string, value []byte) kv.Revisio
 }
 
 func (s *site) attachWatch(session kv.Session, id kv.WatchID, key string) {
-	testsupport.RequireNoError(s.tb, session.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{{ID: id, Keys: kv.SingleKey(key), StartRevision: 1}}}))
+	testsupport.RequireNoError(s.tb,
+		session.Send(&kv.SessionMessage{
+			Attach: []kv.WatchRequest{{ID: id, Keys: kv.SingleKey(key), StartRevision: 1}},
+		}))
 }
 
-// receiveEvents returns the revisions of each watch once there are eventCount in all, and the watches that ended before.
-func (s *site) receiveEvents(session kv.Session, eventCount int) (revisions map[kv.WatchID][]kv.Revision, ended []kv.WatchEnd) {
+// receiveEvents returns the revisions of each watch once there are eventCount in all, and the watches that ended
+// before.
+func (s *site) receiveEvents(
+	session kv.Session, eventCount int,
+) (revisions map[kv.WatchID][]kv.Revision, ended []kv.WatchEnd) {
 	revisions = map[kv.WatchID][]kv.Revision{}
 	for eventCount > 0 {
 		update, err := session.Receive(s.ctx)
@@ -48,7 +56,8 @@ func (s *site) receiveEvents(session kv.Session, eventCount int) (revisions map[
 				revisions[batch.ID], eventCount = append(revisions[batch.ID], event.KV.ModRevision), eventCount-1
 			}
 		}
-		if ended = append(ended, update.Ended...); slices.ContainsFunc(ended, func(end kv.WatchEnd) bool { return end.ID == 1 }) {
+		ended = append(ended, update.Ended...)
+		if slices.ContainsFunc(ended, func(end kv.WatchEnd) bool { return end.ID == 1 }) {
 			break
 		}
 	}
@@ -63,7 +72,8 @@ func TestWatchLimitAppliesToEachClient(t *testing.T) {
 		s.attachWatch(sessions[0], id+2, fmt.Sprint("key-", id+2))
 	}
 	s.putValue(service, fmt.Sprint("key-", watch.MaxWatchesPerStream+1), nil)
-	if _, ended := s.receiveEvents(sessions[0], 1); len(ended) != 1 || ended[0].ID != watch.MaxWatchesPerStream+2 || ended[0].Error.Code != kv.CodeLimitExceeded {
+	if _, ended := s.receiveEvents(sessions[0], 1); len(ended) != 1 || ended[0].ID != watch.MaxWatchesPerStream+2 ||
+		ended[0].Error.Code != kv.CodeLimitExceeded {
 		t.Fatalf("these watches ended: %v; expected the refusal of the last one", ended)
 	}
 

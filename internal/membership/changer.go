@@ -48,7 +48,10 @@ type Changer struct {
 
 // Connect starts polling the endpoints of planned, whose name may be empty. The caller must call Close.
 func Connect(planned plan.Cluster, dial network.DialFunc) *Changer {
-	c := &Changer{planned: planned, client: cluster.New(cluster.Address{Format: planned.Version, Endpoints: planned.Endpoints}, dial)}
+	c := &Changer{
+		planned: planned, client: cluster.New(cluster.Address{Format: planned.Version, Endpoints: planned.Endpoints},
+			dial),
+	}
 	ctx, stop := context.WithCancel(context.Background())
 	c.stop = stop
 	c.poller.Go(func() { c.client.Run(ctx) })
@@ -98,7 +101,9 @@ func (c *Changer) RunChange(ctx context.Context, request Request) (Result, error
 	return observed.describeResult(observed.current.Membership, steps), nil
 }
 
-func (c *Changer) planChange(ctx context.Context, request Request) (o observation, steps []replication.RaftMember, members replication.Membership, err error) {
+func (c *Changer) planChange(
+	ctx context.Context, request Request,
+) (o observation, steps []replication.RaftMember, members replication.Membership, err error) {
 	c.waitForEndpoints(ctx, request)
 	ctx, cancel := context.WithTimeout(ctx, firstAnswerTimeout)
 	defer cancel()
@@ -116,7 +121,8 @@ func (c *Changer) planChange(ctx context.Context, request Request) (o observatio
 	return o, steps, members, nil
 }
 
-// waitForEndpoints waits for each endpoint's first poll, and for a silent one while it may be a new node that is starting.
+// waitForEndpoints waits for each endpoint's first poll, and for an unresponsive one while it may be a new node that is
+// starting.
 func (c *Changer) waitForEndpoints(ctx context.Context, request Request) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -130,7 +136,8 @@ func (c *Changer) waitForEndpoints(ctx context.Context, request Request) {
 	}
 }
 
-// checkEndpoints sets c.instance, and fails unless the endpoints that answer are distinct nodes of one cluster of this release.
+// checkEndpoints sets c.instance, and fails unless the endpoints that answer are distinct nodes of one cluster of this
+// release.
 func (c *Changer) checkEndpoints() error {
 	addresses := map[string]string{}
 	for _, node := range c.client.GetView().Nodes {
@@ -147,10 +154,12 @@ func (c *Changer) checkEndpoints() error {
 		case len(status.Membership.Members) == 0:
 			return fmt.Errorf("node %s runs an earlier release; upgrade every node", status.Node)
 		case addresses[status.Node] != "":
-			return fmt.Errorf("%s and %s both answer as node %s; a new node needs a new name", addresses[status.Node], node.Address, status.Node)
+			return fmt.Errorf("%s and %s both answer as node %s; a new node needs a new name", addresses[status.Node],
+				node.Address, status.Node)
 		case status.Instance.DiffersFrom(c.instance):
-			return fmt.Errorf("the endpoints belong to several clusters called %s; a new node needs an empty data directory, "+
-				"and --peers that list the present members and itself", c.planned.Name)
+			return fmt.Errorf(
+				"the endpoints belong to several clusters called %s; a new node needs an empty data directory, "+
+					"and --peers that list the present members and itself", c.planned.Name)
 		case status.Instance != 0:
 			c.instance = status.Instance
 		}
@@ -159,8 +168,11 @@ func (c *Changer) checkEndpoints() error {
 	return nil
 }
 
-// execute repeats command on the members in turn, until one accepts or refuses it. After the end of ctx it returns kv.ErrUnavailable.
-func (c *Changer) execute(ctx context.Context, command *replication.MemberCommand, onWait func(string)) (observation, error) {
+// execute repeats command on the members in turn, until one accepts or refuses it. After the end of ctx it returns
+// kv.ErrUnavailable.
+func (c *Changer) execute(
+	ctx context.Context, command *replication.MemberCommand, onWait func(string),
+) (observation, error) {
 	for wait := ""; ; onWait(wait) {
 		nodes := c.client.GetView().Nodes
 		if index, problems := c.chooseNode(nodes); index < 0 {
@@ -169,13 +181,15 @@ func (c *Changer) execute(ctx context.Context, command *replication.MemberComman
 			callContext, cancel := context.WithTimeout(ctx, callTimeout)
 			status, err := c.client.GetController(index).Execute(callContext, &replication.Command{Members: command})
 			isTimeout := callContext.Err() != nil
-			if cancel(); err == nil {
+			cancel()
+			if err == nil {
 				c.instance = status.Instance
 				return observation{current: status, nodes: c.client.GetView().Nodes}, nil
 			} else if !isTimeout && !errors.Is(err, kv.ErrUnavailable) {
 				return observation{}, err
 			}
-			if c.nextIndex = index + 1; ctx.Err() == nil || wait == "" {
+			c.nextIndex = index + 1
+			if ctx.Err() == nil || wait == "" {
 				wait = describeError(err)
 			}
 		}
@@ -197,11 +211,12 @@ func (c *Changer) chooseNode(nodes []cluster.NodeView) (index int, problems []st
 	for offset := range nodes {
 		index = (c.nextIndex + offset) % len(nodes)
 		switch node, status := nodes[index], nodes[index].Status; {
-		case !node.IsFresh():
+		case !node.IsRecent():
 			problems = append(problems, fmt.Sprintf("%s does not answer (%v)", node.Address, node.Err))
 		case c.planned.Name != "" && status.Cluster != c.planned.Name || status.Instance.DiffersFrom(c.instance):
 			problems = append(problems, node.Address+" is of another cluster")
-		case status.Recovering || status.Leader == "" || status.Membership.FindMember(status.Node).Role != replication.NodeVoter:
+		case status.Recovering || status.Leader == "" ||
+			status.Membership.FindMember(status.Node).Role != replication.NodeVoter:
 			problems = append(problems, status.Node+" is not a voter with a leader")
 		default:
 			return index, nil
@@ -214,7 +229,8 @@ func (c *Changer) runStep(ctx context.Context, step string, command *replication
 	c.reportProgress(step, "")
 	observed, err := c.execute(ctx, command, func(wait string) { c.reportProgress(step, wait) })
 	if err != nil {
-		return observed, fmt.Errorf("%w: cannot %s: %s; next: repeat the command, or see cutover member list", ErrInterrupted, step, describeError(err))
+		return observed, fmt.Errorf("%w: cannot %s: %s; next: repeat the command, or see cutover member list",
+			ErrInterrupted, step, describeError(err))
 	}
 	return observed, nil
 }
@@ -230,7 +246,8 @@ func (c *Changer) reportProgress(step, wait string) {
 func (c *Changer) publishTopology(ctx context.Context, observed *observation) (err error) {
 	for err == nil {
 		topology := observed.getNextTopology()
-		if status := observed.current; topology == nil || status.Control.CheckVotersMayChange(status.Cluster, status.Membership) != nil {
+		if status := observed.current; topology == nil ||
+			status.Control.CheckVotersMayChange(status.Cluster, status.Membership) != nil {
 			return nil
 		}
 		*observed, err = c.runStep(ctx, "publish the topology", &replication.MemberCommand{Topology: topology})
@@ -238,7 +255,8 @@ func (c *Changer) publishTopology(ctx context.Context, observed *observation) (e
 	return err
 }
 
-// waitForClients gives a new topology the time to reach every session, so that a client of a leaving node knows where to go.
+// waitForClients gives a new topology the time to reach every session, so that a client of a leaving node knows where
+// to go.
 func (c *Changer) waitForClients(ctx context.Context, status *replication.Status) {
 	// The version is truncated to seconds.
 	publishedAt := time.Unix(int64(status.Control.Topology.Version), 0).Add(time.Second)

@@ -45,7 +45,7 @@ type observation struct {
 // findNode returns the status of the endpoint that answers as name, or nil.
 func (o observation) findNode(name string) *replication.Status {
 	for _, node := range o.nodes {
-		if node.IsFresh() && node.Status.Node == name {
+		if node.IsRecent() && node.Status.Node == name {
 			return node.Status
 		}
 	}
@@ -91,7 +91,9 @@ func (o observation) planSteps(request Request) (steps []replication.RaftMember,
 				member.PeerAddress, err = o.findPeerAddress(name)
 			}
 			if member.Name == "" {
-				addStep(replication.RaftMember{Name: name, PeerAddress: member.PeerAddress, Role: replication.NodeLearner})
+				addStep(replication.RaftMember{
+					Name: name, PeerAddress: member.PeerAddress, Role: replication.NodeLearner,
+				})
 			}
 		}
 		if member.Role != replication.NodeVoter {
@@ -113,12 +115,16 @@ func (o observation) planSteps(request Request) (steps []replication.RaftMember,
 	return steps, members, err
 }
 
-// checkAddressesKnown fails if the topology would omit a running voter of members, and so send its clients to the others.
+// checkAddressesKnown fails if the topology would omit a running voter of members, and so send its clients to the
+// others.
 func (o observation) checkAddressesKnown(members replication.Membership) error {
 	servers := o.listServers()
 	for _, name := range members.ListNames(replication.NodeVoter) {
-		if o.isRunning(name) && !slices.ContainsFunc(servers, func(server kv.Server) bool { return server.Name == name }) {
-			return fmt.Errorf("no endpoint answers as node %s, which runs; add its client address to the cluster's endpoints", name)
+		if o.isRunning(name) && !slices.ContainsFunc(servers, func(server kv.Server) bool {
+			return server.Name == name
+		}) {
+			return fmt.Errorf(
+				"no endpoint answers as node %s, which runs; add its client address to the cluster's endpoints", name)
 		}
 	}
 	return nil
@@ -128,12 +134,17 @@ func (o observation) checkAddressesKnown(members replication.Membership) error {
 func applyStep(members replication.Membership, step replication.RaftMember) (replication.Membership, error) {
 	peers := make([]consensus.Peer, len(members.Members))
 	for index, member := range members.Members {
-		peers[index] = consensus.Peer{ID: uint64(index + 1), Name: member.Name, Address: member.PeerAddress, Role: consensus.Role(member.Role)}
+		peers[index] = consensus.Peer{
+			ID: uint64(index + 1), Name: member.Name, Address: member.PeerAddress, Role: consensus.Role(member.Role),
+		}
 	}
-	peers, err := consensus.ChangePeers(peers, consensus.Peer{Name: step.Name, Address: step.PeerAddress, Role: consensus.Role(step.Role)})
+	peers, err := consensus.ChangePeers(peers,
+		consensus.Peer{Name: step.Name, Address: step.PeerAddress, Role: consensus.Role(step.Role)})
 	members.Members = make([]replication.RaftMember, len(peers))
 	for index, peer := range peers {
-		members.Members[index] = replication.RaftMember{Name: peer.Name, PeerAddress: peer.Address, Role: replication.NodeRole(peer.Role)}
+		members.Members[index] = replication.RaftMember{
+			Name: peer.Name, PeerAddress: peer.Address, Role: replication.NodeRole(peer.Role),
+		}
 	}
 	return members, err
 }
@@ -142,7 +153,8 @@ func applyStep(members replication.Membership, step replication.RaftMember) (rep
 func (o observation) findPeerAddress(name string) (string, error) {
 	status := o.findNode(name)
 	if status == nil {
-		return "", fmt.Errorf("no endpoint answers as node %s; start it, and add its client address to the cluster's endpoints", name)
+		return "", fmt.Errorf("no endpoint answers as node %s; "+
+			"start it, and add its client address to the cluster's endpoints", name)
 	}
 	return status.Membership.FindMember(name).PeerAddress, nil
 }
@@ -150,7 +162,9 @@ func (o observation) findPeerAddress(name string) (string, error) {
 // checkQuorum fails unless a quorum of the voters in members runs, or is being added.
 func (o observation) checkQuorum(members replication.Membership, request Request) error {
 	voters := members.ListNames(replication.NodeVoter)
-	down := slices.DeleteFunc(slices.Clone(voters), func(name string) bool { return o.isRunning(name) || slices.Contains(request.Added, name) })
+	down := slices.DeleteFunc(slices.Clone(voters), func(name string) bool {
+		return o.isRunning(name) || slices.Contains(request.Added, name)
+	})
 	if 2*len(down) >= len(voters) {
 		return fmt.Errorf("the voters %s would have no quorum without %s; start or remove those first",
 			strings.Join(voters, ", "), strings.Join(down, " and "))
@@ -175,8 +189,12 @@ func (o observation) describeResult(members replication.Membership, steps []repl
 		if member.Role == replication.NodeRemoved {
 			continue
 		}
-		described := Member{Name: member.Name, Role: member.Role.String(), State: "follower", PeerAddress: member.PeerAddress}
-		if index := slices.IndexFunc(servers, func(server kv.Server) bool { return server.Name == member.Name }); index >= 0 {
+		described := Member{
+			Name: member.Name, Role: member.Role.String(), State: "follower", PeerAddress: member.PeerAddress,
+		}
+		if index := slices.IndexFunc(servers, func(server kv.Server) bool {
+			return server.Name == member.Name
+		}); index >= 0 {
 			described.Address = servers[index].Address
 		}
 		switch status := o.findNode(member.Name); {
@@ -208,7 +226,9 @@ func (o observation) getNextTopology() *kv.Topology {
 	topology.Keyspace = status.Control.Link.Keyspace
 	topology.Clusters = slices.Clone(topology.Clusters)
 	own := kv.ClusterTopology{Name: status.Cluster, Protocol: status.Version, Nodes: nodes}
-	if index := slices.IndexFunc(topology.Clusters, func(listed kv.ClusterTopology) bool { return listed.Name == own.Name }); index >= 0 {
+	if index := slices.IndexFunc(topology.Clusters, func(listed kv.ClusterTopology) bool {
+		return listed.Name == own.Name
+	}); index >= 0 {
 		topology.Clusters[index] = own
 	} else {
 		topology.Clusters = []kv.ClusterTopology{own}

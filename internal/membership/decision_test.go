@@ -23,8 +23,11 @@ func newObservation(roles ...replication.NodeRole) observation {
 	added.Membership.Members = []replication.RaftMember{{Name: "n9", PeerAddress: "peer9"}}
 	o := observation{current: status, nodes: []cluster.NodeView{{Address: "client9", Status: added}}}
 	for index, role := range roles {
-		member := replication.RaftMember{Name: fmt.Sprint("n", index+1), PeerAddress: fmt.Sprint("peer", index+1), Role: role}
-		status.Membership.Members, status.ConnectedPeers = append(status.Membership.Members, member), append(status.ConnectedPeers, member.Name)
+		member := replication.RaftMember{
+			Name: fmt.Sprint("n", index+1), PeerAddress: fmt.Sprint("peer", index+1), Role: role,
+		}
+		status.Membership.Members, status.ConnectedPeers = append(status.Membership.Members, member),
+			append(status.ConnectedPeers, member.Name)
 		own := &replication.Status{Node: member.Name, Membership: status.Membership}
 		o.nodes = append(o.nodes, cluster.NodeView{Address: fmt.Sprint("client", index+1), Status: own})
 	}
@@ -32,7 +35,8 @@ func newObservation(roles ...replication.NodeRole) observation {
 }
 
 func TestStepsContinueFromTheMembership(t *testing.T) {
-	const voter, learner, leaving, removed = replication.NodeVoter, replication.NodeLearner, replication.NodeLeaving, replication.NodeRemoved
+	const voter, learner, leaving, removed = replication.NodeVoter, replication.NodeLearner, replication.NodeLeaving,
+		replication.NodeRemoved
 	replace := Request{Added: []string{"n4"}, Removed: []string{"n2"}}
 	inMigration := func(o *observation) { o.current.Control.Configuration.Mode = replication.ModeAsync }
 	for _, test := range []struct {
@@ -41,18 +45,24 @@ func TestStepsContinueFromTheMembership(t *testing.T) {
 		modify   func(*observation)
 		expected string
 	}{
-		{[]replication.NodeRole{voter, voter, voter}, Request{Added: []string{"n9"}}, nil, "add n9 as a learner, make n9 a voter."},
+		{[]replication.NodeRole{voter, voter, voter}, Request{Added: []string{"n9"}}, nil,
+			"add n9 as a learner, make n9 a voter."},
 		{[]replication.NodeRole{voter, voter, voter, learner}, replace, nil, "make n4 a voter, drain n2, remove n2."},
 		{[]replication.NodeRole{voter, leaving, voter, voter}, replace, nil, "remove n2."},
 		{[]replication.NodeRole{voter, removed, voter, voter}, replace, inMigration, "."},
-		{[]replication.NodeRole{voter, voter, voter, learner}, Request{Removed: []string{"n4"}}, inMigration, "drain n4, remove n4."},
-		{[]replication.NodeRole{voter, voter, voter, learner}, replace, inMigration, "cluster old cannot change its members: it is in a migration"},
+		{[]replication.NodeRole{voter, voter, voter, learner}, Request{Removed: []string{"n4"}}, inMigration,
+			"drain n4, remove n4."},
+		{[]replication.NodeRole{voter, voter, voter, learner}, replace, inMigration,
+			"cluster old cannot change its members: it is in a migration"},
 		{[]replication.NodeRole{voter, voter, voter}, replace, nil, "no endpoint answers as node n4"},
-		{[]replication.NodeRole{voter, voter, voter}, Request{Removed: []string{"n7"}}, nil, `"n7" is not among the members`},
+		{[]replication.NodeRole{voter, voter, voter}, Request{Removed: []string{"n7"}}, nil,
+			`"n7" is not among the members`},
 		{[]replication.NodeRole{voter, voter, voter, removed}, replace, nil, "member n4 is removed"},
 		{
 			[]replication.NodeRole{voter, voter, voter, voter}, Request{Removed: []string{"n2"}},
-			func(o *observation) { o.current.Control.FeatureVersion = version.Version3 }, "cluster old cannot change its members: it is at feature version 3",
+			func(o *observation) {
+				o.current.Control.FeatureVersion = version.Version3
+			}, "cluster old cannot change its members: it is at feature version 3",
 		},
 		{
 			[]replication.NodeRole{voter, voter, voter}, Request{Added: []string{"n9"}},
@@ -60,7 +70,9 @@ func TestStepsContinueFromTheMembership(t *testing.T) {
 		},
 		{
 			[]replication.NodeRole{voter, voter, voter, voter, voter}, Request{Removed: []string{"n2"}},
-			func(o *observation) { o.current.ConnectedPeers = []string{"n2", "n3"} }, "the voters n1, n3, n4, n5 would have no quorum without n4 and n5",
+			func(o *observation) {
+				o.current.ConnectedPeers = []string{"n2", "n3"}
+			}, "the voters n1, n3, n4, n5 would have no quorum without n4 and n5",
 		},
 	} {
 		o := newObservation(test.roles...)
@@ -73,7 +85,8 @@ func TestStepsContinueFromTheMembership(t *testing.T) {
 			actual = err.Error()
 		}
 		if !strings.HasPrefix(actual, test.expected) {
-			t.Errorf("the request %+v with the roles %v gave %q, expected %q", test.request, test.roles, actual, test.expected)
+			t.Errorf("the request %+v with the roles %v gave %q, expected %q", test.request, test.roles, actual,
+				test.expected)
 		}
 	}
 }
@@ -81,15 +94,19 @@ func TestStepsContinueFromTheMembership(t *testing.T) {
 func TestTopologyListsTheVotersAndKeepsTheRest(t *testing.T) {
 	o := newObservation(replication.NodeVoter, replication.NodeLeaving, replication.NodeVoter, replication.NodeLearner)
 	o.current.Membership.IsChanged = true
-	o.current.Control.Topology = kv.Topology{Version: 2000, Gateways: []kv.Server{{Name: "g", Address: "gateway"}}, Clusters: []kv.ClusterTopology{
-		{Name: "old", Protocol: "v1", Nodes: []kv.Server{{Name: "n1", Address: "alias1"}, {Name: "n2", Address: "alias2"}}},
-	}}
+	o.current.Control.Topology = kv.Topology{Version: 2000, Gateways: []kv.Server{{Name: "g", Address: "gateway"}},
+		Clusters: []kv.ClusterTopology{
+			{Name: "old", Protocol: "v1",
+				Nodes: []kv.Server{{Name: "n1", Address: "alias1"}, {Name: "n2", Address: "alias2"}}},
+		}}
 	next := o.getNextTopology()
 	expected := []kv.Server{{Name: "n1", Address: "alias1"}, {Name: "n3", Address: "client3"}}
-	if !slices.Equal(next.ListNodes("old"), expected) || next.Version != 2001 || len(next.Gateways) != 1 || next.IsNodesOnly {
+	if !slices.Equal(next.ListNodes("old"), expected) || next.Version != 2001 || len(next.Gateways) != 1 ||
+		next.IsNodesOnly {
 		t.Errorf("the topology is %+v, expected version 2001 with the gateway and the nodes %v", next, expected)
 	}
-	if o.current.Control.Topology = *next; o.getNextTopology() != nil {
+	o.current.Control.Topology = *next
+	if o.getNextTopology() != nil {
 		t.Error("a current topology is published again")
 	}
 }

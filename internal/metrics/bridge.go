@@ -61,7 +61,8 @@ func (b Bridge) checkReady() error {
 	if !found {
 		return fmt.Errorf("no leader of cluster %s is reachable", b.Site.Target.Name)
 	}
-	isRetired := target.Control.IsPrimary(target.Cluster) && target.Control.Configuration.Mode == replication.ModeStandalone
+	isRetired := target.Control.IsPrimary(target.Cluster) &&
+		target.Control.Configuration.Mode == replication.ModeStandalone
 	if _, found := b.Source.GetLeader(); !found && !isRetired {
 		return fmt.Errorf("no leader of cluster %s is reachable", b.Site.Source.Name)
 	}
@@ -74,10 +75,13 @@ func (b Bridge) writeMetrics(output sampleWriter) {
 	}
 	site := output.addLabel("site", b.Site.Name)
 	writeGatewayLoad(site, b.Gateway.ShedCount, b.Gateway.QueueDelay)
-	for name, view := range map[kv.ClusterName]cluster.View{b.Site.Source.Name: b.Source, b.Site.Target.Name: b.Target} {
+	for name, view := range map[kv.ClusterName]cluster.View{
+		b.Site.Source.Name: b.Source, b.Site.Target.Name: b.Target,
+	} {
 		w := site.addLabel("cluster", string(name))
 		_, found := view.GetLeader()
 		w.writeFlag("bridge_reaches_leader", "Whether the cluster's leader answers this bridge.", found)
-		w.writeGauge("bridge_reachable_nodes", "Nodes of the cluster that answer this bridge.", float64(len(view.GetFresh())))
+		w.writeGauge("bridge_reachable_nodes", "Nodes of the cluster that answer this bridge.",
+			float64(len(view.GetRecent())))
 	}
 }

@@ -19,9 +19,10 @@ func writeCertificate(writer sampleWriter, credentials *security.Credentials) {
 		start, end = float64(validity.Start.Unix()), float64(validity.End.Unix())
 	}
 	writer.writeGauge("certificate_start_timestamp_seconds", "Unix time from which the certificate is valid.", start)
-	writer.writeGauge("certificate_expiry_timestamp_seconds", "Unix time at which the certificate or its authority expires.", end)
-	writer.writeFlag("certificate_reload_failed", "Whether a file of the identity directory is invalid, and so not in use.",
-		credentials.GetReloadError() != nil)
+	writer.writeGauge("certificate_expiry_timestamp_seconds",
+		"Unix time at which the certificate or its authority expires.", end)
+	writer.writeFlag("certificate_reload_failed",
+		"Whether a file of the identity directory is invalid, and so not in use.", credentials.GetReloadError() != nil)
 }
 
 // writeDenials also writes a sample without an identity, so that the metric exists before the first denial.
@@ -30,6 +31,7 @@ func writeDenials(writer sampleWriter) {
 	counts[""] = 0
 	for identity, count := range counts {
 		writer.addLabel("identity", identity).
-			writeCounter("denied_requests_total", "Requests and watches beyond the limits of a client's certificate.", count)
+			writeCounter("denied_requests_total", "Requests and watches beyond the limits of a client's certificate.",
+				count)
 	}
 }

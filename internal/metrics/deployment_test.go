@@ -19,6 +19,7 @@ import (
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/metrics"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -55,16 +56,13 @@ func waitForText(t *testing.T, address, path string, fragments ...string) (text 
 }
 
 func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
-	testsupport.SkipIfShort(t)
 	directory := t.TempDir()
-	config := testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, GatewayCount: 1, Groups: []string{"billing"}}
-	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(t, err)
-	defer bed.Close()
+	bed := testsite.Start(t, testbed.Config{Directory: directory, GatewayCount: 1, Groups: []string{"billing"}})
 	monitor := testbed.StartMonitor(bed.Plan, nil)
 	defer monitor.Close()
 	var addresses map[string]string
-	testsupport.RequireNoError(t, json.Unmarshal([]byte(readFile(t, filepath.Join(directory, testbed.DebugFile))), &addresses))
+	testsupport.RequireNoError(t,
+		json.Unmarshal([]byte(readFile(t, filepath.Join(directory, testbed.DebugFile))), &addresses))
 	for _, address := range addresses {
 		waitForText(t, address, metrics.MetricsPath, "cutover_ready 1")
 	}
@@ -73,16 +71,21 @@ func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
 		return err
 	}))
 
-	put := exec.CommandContext(t.Context(), os.Args[0], "kv", "put", "--plan", filepath.Join(directory, testbed.PlanFile), "key", "value")
+	put := exec.CommandContext(t.Context(), os.Args[0], "kv", "put", "--plan",
+		filepath.Join(directory, testbed.PlanFile), "key", "value")
 	testsupport.RequireNoError(t, put.Run())
 
 	// The gateways' own connections give a node sessions.
-	exported := waitForText(t, addresses["site-1-source-1"], metrics.MetricsPath, `cutover_node_is_primary{cluster="source"} 1`, `link="following"`, "cutover_node_sessions") +
-		waitForText(t, addresses["site-1-bridge-1"], metrics.MetricsPath, `cutover_bridge_reachable_nodes{cluster="target",site="site-1"} 5`) +
-		waitForText(t, addresses["site-1-gateway-1"], metrics.MetricsPath, `cutover_gateway_library_clients{site="site-1"} 0`)
+	exported := waitForText(t, addresses["site-1-source-1"], metrics.MetricsPath,
+		`cutover_node_is_primary{cluster="source"} 1`, `link="following"`, "cutover_node_sessions") +
+		waitForText(t, addresses["site-1-bridge-1"], metrics.MetricsPath,
+			`cutover_bridge_reachable_nodes{cluster="target",site="site-1"} 5`) +
+		waitForText(t, addresses["site-1-gateway-1"], metrics.MetricsPath,
+			`cutover_gateway_library_clients{site="site-1"} 0`)
 	for _, replica := range bed.Select(0, testbed.RoleOrchestrator) {
 		exported += waitForText(t, addresses[replica.Name], metrics.MetricsPath,
-			`cutover_site_is_verified{site="site-1"} 1`, `cutover_site_writes_blocked{site="site-1"} 0`, `cutover_site_rollback_available{site="site-1"} 1`)
+			`cutover_site_is_verified{site="site-1"} 1`, `cutover_site_writes_blocked{site="site-1"} 0`,
+			`cutover_site_rollback_available{site="site-1"} 1`)
 	}
 	// The nodes have synced the seed's entries, and one of them has served the put.
 	observed := regexp.MustCompile(`cutover_node_(request|log_sync)_duration_seconds_count\S+ [1-9]`)
@@ -90,7 +93,8 @@ func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
 	for _, node := range bed.Select(0, testbed.RoleSource) {
 		sourceMetrics += waitForText(t, addresses[node.Name], metrics.MetricsPath)
 	}
-	if counts := strings.Join(observed.FindAllString(sourceMetrics, -1), " "); !strings.Contains(counts, "log_sync") || !strings.Contains(counts, `kind="write"`) {
+	if counts := strings.Join(observed.FindAllString(sourceMetrics, -1), " "); !strings.Contains(counts, "log_sync") ||
+		!strings.Contains(counts, `kind="write"`) {
 		t.Errorf("the histograms with samples are %s; expected those of the log and of writes", counts)
 	}
 	// This site has no gateway in front of etcd.
@@ -101,7 +105,9 @@ func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
 	routes.ServeHTTP(recorder, httptest.NewRequestWithContext(t.Context(), http.MethodGet, metrics.MetricsPath, nil))
 	exported += recorder.Body.String()
 	metricName, manual := regexp.MustCompile(`\b(cutover|process)_\w+`), readFile(t, "../../docs/monitoring.md")
-	for source, text := range map[string]string{"the alert rules": readFile(t, "../../deploy/alerts.yaml"), "the manual": manual} {
+	for source, text := range map[string]string{
+		"the alert rules": readFile(t, "../../deploy/alerts.yaml"), "the manual": manual,
+	} {
 		names := metricName.FindAllString(text, -1)
 		if len(names) == 0 {
 			t.Errorf("found no metric in %s", source)
@@ -125,8 +131,10 @@ func TestProcessesExportWhatTheRulesAndTheManualName(t *testing.T) {
 	waitForText(t, addresses["site-1-source-1"], metrics.LivePath, "live")
 	waitForText(t, addresses["site-1-bridge-1"], metrics.ReadyPath, "not ready: no leader of cluster source")
 	waitForText(t, addresses["site-1-gateway-1"], metrics.ReadyPath, "not ready: it reaches no serving node")
-	waitForText(t, addresses["orchestrator-1"], metrics.MetricsPath, "cutover_ready 0", `cutover_site_writes_blocked{site="site-1"} 1`,
-		`cutover_site_rollback_available{site="site-1"} 0`, `cutover_site_ready_nodes{cluster="source",site="site-1"} 2`)
+	waitForText(t, addresses["orchestrator-1"], metrics.MetricsPath, "cutover_ready 0",
+		`cutover_site_writes_blocked{site="site-1"} 1`,
+		`cutover_site_rollback_available{site="site-1"} 0`,
+		`cutover_site_ready_nodes{cluster="source",site="site-1"} 2`)
 	waitForText(t, bed.Plan.Orchestrators[0], "/", "knows no orchestrator leader", "<strong>blocked</strong>")
 }
 

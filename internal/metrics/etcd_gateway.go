@@ -16,7 +16,8 @@ type EtcdGateway struct {
 
 func (g EtcdGateway) checkReady() error {
 	if !g.IsServing {
-		return fmt.Errorf("the %s does not answer, or the standby does not confirm its revision", g.Status.Epoch.Primary)
+		return fmt.Errorf("the %s does not answer, or the standby does not confirm its revision",
+			g.Status.Epoch.Primary)
 	}
 	return nil
 }

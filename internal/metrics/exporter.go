@@ -55,7 +55,8 @@ func (e *Exporter) AddRoutes(routes *http.ServeMux) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collector{e}, collectors.NewGoCollector(), collectors.NewBuildInfoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	routes.Handle("GET "+MetricsPath, promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}))
+	routes.Handle("GET "+MetricsPath,
+		promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}))
 	routes.HandleFunc("GET "+LivePath, func(writer http.ResponseWriter, _ *http.Request) {
 		e.takeSnapshot() // A deadlocked process blocks here, and the probe times out.
 		fmt.Fprintln(writer, "live")
@@ -111,10 +112,12 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 }
 
 func writeBudget(writer sampleWriter, usage budget.Usage) {
-	writer.writeCounter("budget_evictions_total", "Connections closed because they read too slowly for the memory budget.", usage.EvictedCount)
+	writer.writeCounter("budget_evictions_total",
+		"Connections closed because they read too slowly for the memory budget.", usage.EvictedCount)
 	for kind, usedBytes := range usage.Used {
 		pool := writer.addLabel("pool", budget.Kind(kind).String())
-		pool.writeGauge("budget_used_bytes", "Memory held for connections, beyond their allowances.", float64(usedBytes))
+		pool.writeGauge("budget_used_bytes", "Memory held for connections, beyond their allowances.",
+			float64(usedBytes))
 		pool.writeGauge("budget_limit_bytes", "Size of the pool.", float64(usage.Limits[kind]))
 	}
 }

@@ -29,7 +29,9 @@ func TestReadinessNamesItsCause(t *testing.T) {
 	site := plan.Site{Source: plan.Cluster{Name: "old"}, Target: plan.Cluster{Name: "new"}}
 	newView := func(configuration replication.Configuration) cluster.View {
 		control := replication.Control{Phase: replication.PhaseReady, Configuration: configuration}
-		return cluster.View{Nodes: []cluster.NodeView{{Status: &replication.Status{Cluster: "new", IsLeader: true, Control: control}}}}
+		return cluster.View{
+			Nodes: []cluster.NodeView{{Status: &replication.Status{Cluster: "new", IsLeader: true, Control: control}}},
+		}
 	}
 	promoted := newView(replication.Configuration{Primary: "new", Mode: replication.ModeSync})
 	for _, test := range []struct {
@@ -51,7 +53,8 @@ func TestReadinessNamesItsCause(t *testing.T) {
 		if test.cause != "" {
 			expectedCode, expectedSample = http.StatusServiceUnavailable, "cutover_ready 0\n"
 		}
-		if response := requestPath(test.snapshot, metrics.ReadyPath); response.Code != expectedCode || !strings.Contains(response.Body.String(), test.cause) {
+		if response := requestPath(test.snapshot, metrics.ReadyPath); response.Code != expectedCode ||
+			!strings.Contains(response.Body.String(), test.cause) {
 			t.Errorf("%+v: readiness is %d %q, expected %d", test, response.Code, response.Body, expectedCode)
 		}
 		if response := requestPath(test.snapshot, metrics.LivePath); response.Code != http.StatusOK {
@@ -64,9 +67,16 @@ func TestReadinessNamesItsCause(t *testing.T) {
 }
 
 func TestAnyGroupNameIsAValidLabel(t *testing.T) {
-	status := &replication.Status{Cluster: "old", Groups: []replication.GroupClients{{Group: "\xff", WatchCount: 1}, {Group: "a\"\n}", WatchCount: 2}}}
+	status := &replication.Status{
+		Cluster: "old", Groups: []replication.GroupClients{
+			{Group: "\xff", WatchCount: 1}, {Group: "a\"\n}", WatchCount: 2},
+		},
+	}
 	text := requestPath(metrics.Node{Status: status}, metrics.MetricsPath).Body.String()
-	for _, expected := range []string{`cutover_node_watches{cluster="old",group="\"\\xff\""} 1`, `cutover_node_watches{cluster="old",group="a\"\n}"} 2`} {
+	for _, expected := range []string{
+		`cutover_node_watches{cluster="old",group="\"\\xff\""} 1`,
+		`cutover_node_watches{cluster="old",group="a\"\n}"} 2`,
+	} {
 		if !strings.Contains(text, expected) {
 			t.Errorf("the metrics lack %s:\n%s", expected, text)
 		}
@@ -75,11 +85,16 @@ func TestAnyGroupNameIsAValidLabel(t *testing.T) {
 
 func TestFullDatabaseIsReportedButStaysReady(t *testing.T) {
 	for size, expectedCode := range map[int64]int{99: http.StatusOK, 100: http.StatusServiceUnavailable} {
-		node := metrics.Node{Status: &replication.Status{Cluster: "old", Leader: "n1", DatabaseBytes: size, MaxDatabaseBytes: 100}}
-		if space, ready := requestPath(node, metrics.SpacePath), requestPath(node, metrics.ReadyPath); space.Code != expectedCode || ready.Code != http.StatusOK {
-			t.Errorf("at %d bytes, space is %d and readiness %d, expected %d and 200", size, space.Code, ready.Code, expectedCode)
+		node := metrics.Node{
+			Status: &replication.Status{Cluster: "old", Leader: "n1", DatabaseBytes: size, MaxDatabaseBytes: 100},
 		}
-		isFull := strings.Contains(requestPath(node, metrics.MetricsPath).Body.String(), `cutover_node_database_is_full{cluster="old"} 1`)
+		if space, ready := requestPath(node, metrics.SpacePath),
+			requestPath(node, metrics.ReadyPath); space.Code != expectedCode || ready.Code != http.StatusOK {
+			t.Errorf("at %d bytes, space is %d and readiness %d, expected %d and 200", size, space.Code, ready.Code,
+				expectedCode)
+		}
+		isFull := strings.Contains(requestPath(node, metrics.MetricsPath).Body.String(),
+			`cutover_node_database_is_full{cluster="old"} 1`)
 		if isFull != (expectedCode != http.StatusOK) {
 			t.Errorf("at %d bytes, the metric says that the database is full: %v", size, isFull)
 		}

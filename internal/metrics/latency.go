@@ -24,11 +24,13 @@ func NewNodeLatency(cluster kv.ClusterName) *NodeLatency {
 		}
 	}
 	requests := prometheus.NewHistogramVec(
-		newOptions("request_duration_seconds", "Time that the store took for a request, failed ones included."), []string{"kind"})
+		newOptions("request_duration_seconds", "Time that the store took for a request, failed ones included."),
+		[]string{"kind"})
 	return &NodeLatency{
 		requests: requests, reads: requests.WithLabelValues("read"), writes: requests.WithLabelValues("write"),
 		renewals: requests.WithLabelValues("renewal"),
-		logSyncs: prometheus.NewHistogram(newOptions("log_sync_duration_seconds", "Time to write and sync a batch of the Raft log.")),
+		logSyncs: prometheus.NewHistogram(newOptions("log_sync_duration_seconds",
+			"Time to write and sync a batch of the Raft log.")),
 	}
 }
 

@@ -11,16 +11,22 @@ import (
 )
 
 func TestReplicaExportsOnlyWhatItKnows(t *testing.T) {
-	status := core.SiteStatus{Name: "east", Orchestration: &core.Orchestration{Running: &core.Progress{}}, StepWarning: "stalled"}
+	status := core.SiteStatus{
+		Name: "east", Orchestration: &core.Orchestration{Running: &core.Progress{}}, StepWarning: "stalled",
+	}
 	status.Source.Name, status.Target.Name = "old", "new"
 	var exporter metrics.Exporter
-	exporter.SetSource(func() metrics.Snapshot { return metrics.Orchestrator{Sites: []metrics.Site{{SiteStatus: status}}} })
+	exporter.SetSource(func() metrics.Snapshot {
+		return metrics.Orchestrator{Sites: []metrics.Site{{SiteStatus: status}}}
+	})
 	routes := http.NewServeMux()
 	exporter.AddRoutes(routes)
 	server := httptest.NewServer(routes)
 	defer server.Close()
-	text := waitForText(t, server.Listener.Addr().String(), metrics.MetricsPath, `cutover_site_alert{kind="quarantined",site="east"} 0`)
-	if strings.Contains(text, string(core.AlertPlanDiffers)) || !strings.Contains(text, `cutover_site_step_running{site="east"} 0`) {
+	text := waitForText(t, server.Listener.Addr().String(), metrics.MetricsPath,
+		`cutover_site_alert{kind="quarantined",site="east"} 0`)
+	if strings.Contains(text, string(core.AlertPlanDiffers)) ||
+		!strings.Contains(text, `cutover_site_step_running{site="east"} 0`) {
 		t.Errorf("expected no plan_differs and no running step:\n%s", text)
 	}
 }

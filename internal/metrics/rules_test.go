@@ -24,7 +24,8 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// settledRule is the last rule of its group, and fires once the others have been evaluated with two scrapes of every process.
+// settledRule is the last rule of its group, and fires once the others have been evaluated with two scrapes of every
+// process.
 const settledRule = `      - alert: Settled
         expr: count(count_over_time(cutover_ready[1m]) > 1) == 3
 `
@@ -44,9 +45,11 @@ func listFiringAlerts[T metrics.Snapshot](t *testing.T, replicas [3]T, siteLabel
 	}
 	directory := t.TempDir()
 	for name, text := range map[string]string{
-		"alerts.yaml": regexp.MustCompile(`(?m)^ +for: .*\n`).ReplaceAllString(readFile(t, "../../deploy/alerts.yaml"), "") + settledRule,
+		"alerts.yaml": regexp.MustCompile(`(?m)^ +for: .*\n`).ReplaceAllString(readFile(t, "../../deploy/alerts.yaml"),
+			"") + settledRule,
 		"prometheus.yaml": "global: {scrape_interval: 1s, evaluation_interval: 1s}\nrule_files: [alerts.yaml]\n" +
-			"scrape_configs: [{job_name: cutover, static_configs: [{labels: {site: '" + siteLabel + "'}, targets: ['" + strings.Join(targets, "', '") + "']}]}]",
+			"scrape_configs: [{job_name: cutover, static_configs: [{labels: {site: '" + siteLabel + "'}, targets: ['" +
+			strings.Join(targets, "', '") + "']}]}]",
 	} {
 		testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600))
 	}
@@ -54,8 +57,10 @@ func listFiringAlerts[T metrics.Snapshot](t *testing.T, replicas [3]T, siteLabel
 	testsupport.RequireNoError(t, err)
 	address := listener.Addr().String()
 	listener.Close()
-	prometheus := exec.CommandContext(t.Context(), "../../bin/prometheus/bin/prometheus", "--log.level=error", "--web.listen-address="+address,
-		"--config.file="+filepath.Join(directory, "prometheus.yaml"), "--storage.tsdb.path="+filepath.Join(directory, "data"))
+	prometheus := exec.CommandContext(t.Context(), "../../bin/prometheus/bin/prometheus", "--log.level=error",
+		"--web.listen-address="+address,
+		"--config.file="+filepath.Join(directory, "prometheus.yaml"),
+		"--storage.tsdb.path="+filepath.Join(directory, "data"))
 	prometheus.Stderr = t.Output()
 	testsupport.RequireNoError(t, prometheus.Start())
 	t.Cleanup(func() { _ = prometheus.Wait() })
@@ -76,7 +81,9 @@ func listFiringAlerts[T metrics.Snapshot](t *testing.T, replicas [3]T, siteLabel
 
 func TestIsolatedReplicaNeitherRaisesNorSuppressesASiteRule(t *testing.T) {
 	newSite := func(name string, isFailing bool) metrics.Site {
-		status := core.SiteStatus{Name: name, Link: "none", Rollback: core.RollbackUnavailable, Orchestration: &core.Orchestration{}}
+		status := core.SiteStatus{
+			Name: name, Link: "none", Rollback: core.RollbackUnavailable, Orchestration: &core.Orchestration{},
+		}
 		status.Source.Name, status.Target.Name = "old", "new"
 		if isFailing {
 			status.IsMigrating, status.Link, status.Alerts = true, "broken", []core.Alert{{Kind: core.AlertQuarantined}}
@@ -87,10 +94,17 @@ func TestIsolatedReplicaNeitherRaisesNorSuppressesASiteRule(t *testing.T) {
 	follower := metrics.Orchestrator{Sites: []metrics.Site{newSite("failing", true), newSite("retired", false)}}
 	leader := metrics.Orchestrator{Raft: consensus.State{IsLeader: true}, Sites: follower.Sites}
 	isolated := metrics.Orchestrator{Sites: []metrics.Site{newSite("failing", false), newSite("retired", true)}}
-	expected := []string{"failing CutoverMirrorBroken", "failing CutoverRollbackUnavailable", "failing CutoverSiteAlert", "failing CutoverStepInterrupted"}
-	for name, replicas := range map[string][3]metrics.Orchestrator{"isolated replica": {leader, follower, isolated}, "no leader": {follower, follower, follower}} {
+	expected := []string{
+		"failing CutoverMirrorBroken", "failing CutoverRollbackUnavailable", "failing CutoverSiteAlert",
+		"failing CutoverStepInterrupted",
+	}
+	for name, replicas := range map[string][3]metrics.Orchestrator{
+		"isolated replica": {leader, follower, isolated}, "no leader": {follower, follower, follower},
+	} {
 		t.Run(name, func(t *testing.T) {
-			actual := slices.DeleteFunc(listFiringAlerts(t, replicas, ""), func(name string) bool { return name[0] == '-' })
+			actual := slices.DeleteFunc(listFiringAlerts(t, replicas, ""), func(name string) bool {
+				return name[0] == '-'
+			})
 			if !slices.Equal(actual, expected) {
 				t.Errorf("the alerts are %q, expected %q", actual, expected)
 			}
@@ -112,9 +126,13 @@ func TestNodesReportAnOutageWithoutAnOrchestrator(t *testing.T) {
 			t.Parallel()
 			var nodes [3]metrics.Node
 			for index := range nodes {
-				nodes[index].Status = &replication.Status{Cluster: "new", IsLeader: test.hasLeader && index == 0, Serving: true}
+				nodes[index].Status = &replication.Status{
+					Cluster: "new", IsLeader: test.hasLeader && index == 0, Serving: true,
+				}
 				nodes[index].Control.Phase = replication.PhaseReady
-				nodes[index].Control.Configuration = replication.Configuration{Epoch: 1, Primary: "new", Mode: test.mode}
+				nodes[index].Control.Configuration = replication.Configuration{
+					Epoch: 1, Primary: "new", Mode: test.mode,
+				}
 			}
 			actual := slices.DeleteFunc(listFiringAlerts(t, nodes, "east"), func(name string) bool {
 				return !strings.HasSuffix(name, "NoServingPrimary") && !strings.HasSuffix(name, "HasNoLeader")

@@ -21,7 +21,8 @@ func TestCloseEndsAConnectionInUseAndItsListener(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	MarkInUse(accepted)
 	MarkInUse(accepted)
-	testsupport.RequireNoError(t, errors.Join(accepted.Close(), listener.Close(), dialled.SetDeadline(time.Now().Add(10*time.Second))))
+	testsupport.RequireNoError(t,
+		errors.Join(accepted.Close(), listener.Close(), dialled.SetDeadline(time.Now().Add(10*time.Second))))
 	if _, err := dialled.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Errorf("the peer of a closed connection read %v, expected EOF", err)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/zorvanne/cutover/internal/cli"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -45,18 +46,15 @@ func openIdleConnections(t *testing.T, address, opening string) {
 }
 
 func TestIdleConnectionsLeaveEveryListenerUsable(t *testing.T) {
-	testsupport.SkipIfShort(t)
 	binary := filepath.Join(t.TempDir(), "cutover")
 	script := fmt.Sprintf("#!/bin/sh\nulimit -n %d\nexec %q \"$@\"\n", descriptorCount, os.Args[0])
 	testsupport.RequireNoError(t, os.WriteFile(binary, []byte(script), 0o700))
-	bed, err := testbed.Start(testbed.Config{Binary: binary, Directory: t.TempDir(), SiteCount: 1, Groups: []string{"native"}}, func(err error) { t.Error(err) })
-	testsupport.RequireNoError(t, err)
-	defer bed.Close()
-	monitor := testbed.StartMonitor(bed.Plan, nil)
-	defer monitor.Close()
-	testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
+	bed := testsite.Start(t, testbed.Config{Binary: binary, Groups: []string{"native"}})
+	testsite.StartMonitor(t, bed, nil)
 
-	for _, role := range []testbed.Role{testbed.RoleSource, testbed.RoleTarget, testbed.RoleBridge, testbed.RoleOrchestrator} {
+	for _, role := range []testbed.Role{
+		testbed.RoleSource, testbed.RoleTarget, testbed.RoleBridge, testbed.RoleOrchestrator,
+	} {
 		t.Run(string(role), func(t *testing.T) {
 			process := bed.Select(0, role)[0]
 			debugAddress := bed.GetDebugAddress(process.Name)
@@ -73,7 +71,8 @@ func TestIdleConnectionsLeaveEveryListenerUsable(t *testing.T) {
 				if err != nil {
 					return err
 				}
-				if response.Body.Close(); response.StatusCode != http.StatusOK {
+				response.Body.Close()
+				if response.StatusCode != http.StatusOK {
 					return fmt.Errorf("/readyz returned %s", response.Status)
 				}
 				return nil
@@ -83,7 +82,8 @@ func TestIdleConnectionsLeaveEveryListenerUsable(t *testing.T) {
 			defer fresh.Close()
 			testsupport.RequireNoError(t, fresh.WaitUntilReady(t.Context()))
 			testsupport.RequireNoError(t, testbed.WaitUntil(t.Context(), time.Minute, func(ctx context.Context) error {
-				_, err := fresh.Orchestrator.RunStep(ctx, bed.Plan.Sites[0].Name, core.Step{Action: core.ActionSeed}, nil)
+				_, err := fresh.Orchestrator.RunStep(ctx, bed.Plan.Sites[0].Name, core.Step{Action: core.ActionSeed},
+					nil)
 				return err
 			}))
 		})

@@ -54,7 +54,8 @@ func listenWithLimit(address string, maxCount int64) (net.Listener, error) {
 		return nil, err
 	}
 	tcp := listener.(*net.TCPListener)
-	return &limitedListener{TCPListener: tcp, maxCount: maxCount, releaseSocket: socket.CloseListenerFirstAtExit(tcp)}, nil
+	return &limitedListener{TCPListener: tcp, maxCount: maxCount, releaseSocket: socket.CloseListenerFirstAtExit(tcp)},
+		nil
 }
 
 // limitedListener holds at most maxCount connections. A further one replaces the connection that has been
@@ -89,7 +90,9 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			socket.UseLinearTimeouts(conn)
 			socket.DelayAcks(conn)
 			raw := socket.WrapRaw(conn)
-			counted := &countedConnection{Conn: raw, TryWriter: socket.NewTryWriter(raw), Parker: socket.NewParker(raw), listener: l}
+			counted := &countedConnection{
+				Conn: raw, TryWriter: socket.NewTryWriter(raw), Parker: socket.NewParker(raw), listener: l,
+			}
 			counted.setIdle(true)
 			return counted, nil
 		}
@@ -121,7 +124,8 @@ func MarkInUse(conn net.Conn) {
 		release := socket.CloseFirstAtExit(c.Conn)
 		c.listener.mutex.Lock()
 		defer c.listener.mutex.Unlock()
-		if c.removeFromIdleList(); c.isRemoved || c.releaseSocket != nil {
+		c.removeFromIdleList()
+		if c.isRemoved || c.releaseSocket != nil {
 			release()
 		} else {
 			c.releaseSocket = release
@@ -161,7 +165,8 @@ type countedConnection struct {
 func (c *countedConnection) setIdle(isIdle bool) {
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()
-	if c.removeFromIdleList(); isIdle && !c.isRemoved {
+	c.removeFromIdleList()
+	if isIdle && !c.isRemoved {
 		c.idleElement = c.listener.idle.PushBack(c)
 	}
 }
@@ -175,7 +180,8 @@ func (c *countedConnection) removeFromIdleList() {
 }
 
 func (c *countedConnection) removeFromListener() {
-	if c.removeFromIdleList(); !c.isRemoved {
+	c.removeFromIdleList()
+	if !c.isRemoved {
 		c.isRemoved = true
 		c.listener.count--
 	}
@@ -183,7 +189,8 @@ func (c *countedConnection) removeFromListener() {
 
 func (c *countedConnection) Close() error {
 	c.listener.mutex.Lock()
-	if c.removeFromListener(); c.releaseSocket != nil {
+	c.removeFromListener()
+	if c.releaseSocket != nil {
 		c.releaseSocket()
 	}
 	c.listener.mutex.Unlock()

@@ -24,7 +24,7 @@ const (
 	// requestTimeout bounds one HTTP request, so that a paused replica is abandoned.
 	requestTimeout = 1500 * time.Millisecond
 	retryInterval  = 100 * time.Millisecond
-	// diskReportTimeout keeps a silent replica from delaying a status for all of requestTimeout.
+	// diskReportTimeout keeps an unresponsive replica from delaying a status for all of requestTimeout.
 	diskReportTimeout = 500 * time.Millisecond
 	// unreachableTimeout is how long a call keeps looking for a leader.
 	unreachableTimeout = 15 * time.Second
@@ -134,7 +134,8 @@ func (c *Client) DescribeReplicas(ctx context.Context) (view core.OrchestratorVi
 	replicas := make([]Replica, len(c.plan.Orchestrators))
 	var group sync.WaitGroup
 	for index, address := range c.plan.Orchestrators {
-		group.Go(func() { _ = c.callReplica(ctx, address, replicaPath, nil, &replicas[index]) }) // An error leaves the disk's state unknown.
+		// An error leaves the disk's state unknown.
+		group.Go(func() { _ = c.callReplica(ctx, address, replicaPath, nil, &replicas[index]) })
 	}
 	group.Wait()
 	for _, replica := range replicas {
@@ -158,7 +159,9 @@ func (c *Client) GetAudit(ctx context.Context, site string) (records []core.Audi
 // *StepError. If ctx ends, the step continues in the orchestrator, and submitting
 // it again follows it. report, if not nil, receives progress about twice a second,
 // and the result of each site that is done.
-func (c *Client) RunStep(ctx context.Context, site string, step core.Step, report func(core.Progress)) (core.Progress, error) {
+func (c *Client) RunStep(
+	ctx context.Context, site string, step core.Step, report func(core.Progress),
+) (core.Progress, error) {
 	results, err := c.RunSequence(ctx, []string{site}, step, report)
 	if len(results) == 0 {
 		return core.Progress{}, err
@@ -167,9 +170,11 @@ func (c *Client) RunStep(ctx context.Context, site string, step core.Step, repor
 }
 
 // RunSequence is RunStep for several sites, one after another. The orchestrator
-// stores the whole sequence and halts it at the first site that fails. With a Rollout other sites may still be running then, so it
-// waits for all of them, reports every outcome, and leaves their failures to the caller.
-func (c *Client) RunSequence(ctx context.Context, sites []string, step core.Step, report func(core.Progress)) ([]core.Progress, error) {
+// stores the whole sequence and halts it at the first site that fails. With a Rollout other sites may still be running
+// then, so it waits for all of them, reports every outcome, and leaves their failures to the caller.
+func (c *Client) RunSequence(
+	ctx context.Context, sites []string, step core.Step, report func(core.Progress),
+) ([]core.Progress, error) {
 	submission := c.newSubmission(sites, step)
 	if err := c.callLeader(ctx, operationsPath, submission, &struct{}{}); err != nil {
 		return nil, fmt.Errorf("submit %s: %w", step, err)
@@ -178,7 +183,8 @@ func (c *Client) RunSequence(ctx context.Context, sites []string, step core.Step
 	for _, site := range sites {
 		progress, err := c.waitForOutcome(ctx, site, submission.ID, report)
 		if err != nil {
-			return results, fmt.Errorf("wait for %s on %s, which the orchestrator continues by itself: %w", step, site, err)
+			return results, fmt.Errorf("wait for %s on %s, which the orchestrator continues by itself: %w", step, site,
+				err)
 		}
 		results = append(results, progress)
 		if progress.Outcome != core.OutcomeDone && c.Rollout == nil {
@@ -192,16 +198,23 @@ func (c *Client) RunSequence(ctx context.Context, sites []string, step core.Step
 }
 
 // PreviewSequence says what RunSequence would do, and changes nothing.
-func (c *Client) PreviewSequence(ctx context.Context, sites []string, step core.Step) (reports []core.PreflightReport, err error) {
+func (c *Client) PreviewSequence(
+	ctx context.Context, sites []string, step core.Step,
+) (reports []core.PreflightReport, err error) {
 	err = c.callLeader(ctx, previewsPath, c.newSubmission(sites, step), &reports)
 	return reports, err
 }
 
 func (c *Client) newSubmission(sites []string, step core.Step) core.Submission {
-	return core.Submission{ID: core.OperationID(rand.Text()), Plan: c.plan, Sites: sites, Step: step, Rollout: c.Rollout, ReplacePlan: c.ReplacePlan}
+	return core.Submission{
+		ID: core.OperationID(rand.Text()), Plan: c.plan, Sites: sites, Step: step, Rollout: c.Rollout,
+		ReplacePlan: c.ReplacePlan,
+	}
 }
 
-func (c *Client) waitForOutcome(ctx context.Context, site string, id core.OperationID, report func(core.Progress)) (core.Progress, error) {
+func (c *Client) waitForOutcome(
+	ctx context.Context, site string, id core.OperationID, report func(core.Progress),
+) (core.Progress, error) {
 	path := operationsPath + "?" + url.Values{"site": {site}, "id": {string(id)}}.Encode()
 	for {
 		// The leader holds the request until the operation ends, for up to pollTimeout.

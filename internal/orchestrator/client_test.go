@@ -20,10 +20,14 @@ import (
 
 func TestClientErrorNamesTheAddressWithoutAScheme(t *testing.T) {
 	cause := errors.New("handshake failed")
-	client := orchestrator.NewClient(&plan.Plan{Orchestrators: []string{"127.0.0.1:1"}}, func(context.Context, string) (net.Conn, error) { return nil, cause })
+	client := orchestrator.NewClient(&plan.Plan{Orchestrators: []string{"127.0.0.1:1"}},
+		func(context.Context, string) (net.Conn, error) {
+			return nil, cause
+		})
 	defer client.Close()
 	_, _, err := client.FindLeader(t.Context())
-	if !errors.Is(err, cause) || !strings.HasSuffix(err.Error(), ": 127.0.0.1:1: handshake failed") || strings.Contains(err.Error(), "http:") {
+	if !errors.Is(err, cause) || !strings.HasSuffix(err.Error(), ": 127.0.0.1:1: handshake failed") ||
+		strings.Contains(err.Error(), "http:") {
 		t.Errorf("FindLeader returned %v, expected the address and the cause without a URL", err)
 	}
 }
@@ -34,8 +38,10 @@ func TestFollowerShowsALeaderThatIsUnreachable(t *testing.T) {
 			writer.Header().Set("Cutover-Version", fmt.Sprint(version.Current))
 			_ = json.NewEncoder(writer).Encode(orchestrator.Replica{Name: "o1", Leader: leader})
 		}))
-		client := orchestrator.NewClient(&plan.Plan{Orchestrators: []string{follower.Listener.Addr().String()}}, network.DialTCP)
-		if _, replica, err := client.FindReplicaWithLeader(t.Context()); replica.Leader != leader || (err == nil) != (leader != "") {
+		client := orchestrator.NewClient(&plan.Plan{Orchestrators: []string{follower.Listener.Addr().String()}},
+			network.DialTCP)
+		if _, replica, err := client.FindReplicaWithLeader(t.Context()); replica.Leader != leader ||
+			(err == nil) != (leader != "") {
 			t.Errorf("for a follower of %q, FindReplicaWithLeader returned %+v and %v", leader, replica, err)
 		}
 		client.Close()
@@ -57,7 +63,8 @@ func TestPreviewNamesALeaderThatIsTooOldForIt(t *testing.T) {
 	client := orchestrator.NewClient(migration, network.DialTCP)
 	defer client.Close()
 	_, err := client.PreviewSequence(t.Context(), nil, core.Step{Action: core.ActionSeed})
-	if err == nil || errors.Is(err, orchestrator.ErrNoAnswer) || !strings.Contains(err.Error(), "upgrade its replicas") {
+	if err == nil || errors.Is(err, orchestrator.ErrNoAnswer) ||
+		!strings.Contains(err.Error(), "upgrade its replicas") {
 		t.Errorf("PreviewSequence returned %v, expected a refusal that names the upgrade", err)
 	}
 }

@@ -38,8 +38,11 @@ type siteDriver struct {
 
 func newSiteDriver(server *server, site plan.Site, term core.Term) *siteDriver {
 	d := &siteDriver{
-		server: server, site: site, machine: core.NewMachine(site.Name, term), confirmLeadership: server.confirmLeadership,
-		observer: NewObserver(site, certs.NewSiteDialer(server.config.Credentials, server.config.ControlDial, site)), results: make(chan core.Result),
+		server: server, site: site, machine: core.NewMachine(site.Name, term),
+		confirmLeadership: server.confirmLeadership,
+		observer: NewObserver(site,
+			certs.NewSiteDialer(server.config.Credentials, server.config.ControlDial, site)),
+		results:    make(chan core.Result),
 		cancelScan: [2]context.CancelFunc{func() {}, func() {}},
 	}
 	d.progress.Store(&core.Progress{})
@@ -57,8 +60,8 @@ func (d *siteDriver) run(ctx context.Context) {
 	var results []core.Result
 	for {
 		current := d.server.log.getSnapshot()
-		if planned := current.Sites[d.site.Name].Site; !planned.Source.Equal(d.site.Source) || !planned.Target.Equal(d.site.Target) ||
-			!slices.Equal(planned.ListGateways(), d.site.ListGateways()) {
+		if planned := current.Sites[d.site.Name].Site; !planned.Source.Equal(d.site.Source) ||
+			!planned.Target.Equal(d.site.Target) || !slices.Equal(planned.ListGateways(), d.site.ListGateways()) {
 			return
 		}
 		output := d.machine.Tick(core.Input{
@@ -117,10 +120,12 @@ func (d *siteDriver) isCurrent(ctx context.Context, command *replication.Command
 	return d.confirmLeadership(ctx) && d.server.log.getSnapshot().Sites[d.site.Name].IsCommandCurrent(command, version)
 }
 
-// needsCurrentRecord reports whether a cluster cannot tell that command follows from a superseded record. A deposed leader that
-// wakes from a pause could restart a move that was rolled back, resume a restored former primary, or fence the present one.
+// needsCurrentRecord reports whether a cluster cannot tell that command follows from a superseded record. A deposed
+// leader that wakes from a pause could restart a move that was rolled back, resume a restored former primary, or fence
+// the present one.
 func needsCurrentRecord(command *replication.Command) bool {
-	return command != nil && (command.Route != nil || command.Resume != 0 || command.Fence != nil || command.Discard != nil)
+	return command != nil && (command.Route != nil || command.Resume != 0 || command.Fence != nil ||
+		command.Discard != nil)
 }
 
 func (d *siteDriver) sendCommand(ctx context.Context, command core.Command, version uint64) core.Result {

@@ -18,8 +18,12 @@ func TestDeposedLeaderSendsNoUnloggedCommand(t *testing.T) {
 	// A command that is sent ends with the context's error instead.
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	for _, command := range []replication.Command{{Route: &replication.RouteUpdate{}}, {Resume: 1}, {Fence: &replication.FenceCommand{}}, {Discard: &replication.Position{}}} {
-		if err := driver.sendCommand(ctx, core.Command{Execute: &command}, 1).Err; !errors.Is(err, core.ErrStaleDecision) {
+	for _, command := range []replication.Command{
+		{Route: &replication.RouteUpdate{}}, {Resume: 1}, {Fence: &replication.FenceCommand{}},
+		{Discard: &replication.Position{}},
+	} {
+		if err := driver.sendCommand(ctx, core.Command{Execute: &command}, 1).Err; !errors.Is(err,
+			core.ErrStaleDecision) {
 			t.Errorf("the result of %+v is %v, expected %v", command, err, core.ErrStaleDecision)
 		}
 	}

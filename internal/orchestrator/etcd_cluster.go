@@ -24,8 +24,16 @@ func newEtcdObserver(site plan.Site, dial network.DialFunc) *Observer {
 		}
 		return etcdGateways{etcdCluster{adapter: adapter}}
 	})
-	observer.inspect = adapter.Inspect
+	observer.adapter = adapter
 	return observer
+}
+
+// ListEtcdCertificates returns the site's certificates of etcd's own PKI, as far as this process has seen them.
+func (o *Observer) ListEtcdCertificates() []etcd.Certificate {
+	if o.adapter == nil {
+		return nil
+	}
+	return o.adapter.ListCertificates()
 }
 
 // etcdCluster is one side of an adapter.

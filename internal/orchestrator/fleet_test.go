@@ -26,7 +26,8 @@ var (
 	fleetBinary      = flag.String("fleet-binary", os.Args[0], "cutover binary of TestFleet's servers")
 )
 
-// TestFleet migrates minimal sites with a writer on each. The last site is down, and the orchestrator's leader is killed halfway.
+// TestFleet migrates minimal sites with a writer on each. The last site is down, and the orchestrator's leader is
+// killed halfway.
 func TestFleet(t *testing.T) {
 	siteCount, group := *fleetSiteCount, testGroups[0]
 	p := startTopologyWithoutClients(t, testbed.Config{
@@ -35,13 +36,17 @@ func TestFleet(t *testing.T) {
 	})
 	var sites []*topology
 	for index := range siteCount - 1 {
-		site := &topology{Testbed: p.Testbed, t: t, siteIndex: index, writeInterval: 200 * time.Millisecond, acknowledged: map[string]kv.Revision{}}
+		site := &topology{
+			Testbed: p.Testbed, t: t, siteIndex: index, writeInterval: 200 * time.Millisecond,
+			acknowledged: map[string]kv.Revision{},
+		}
 		site.startWriter(group)
 		sites = append(sites, site)
 	}
 	lastName := p.Plan.Sites[siteCount-1].Name
 	restartLastSite := p.Select(siteCount-1, testbed.RoleSource, testbed.RoleTarget).Kill()
-	commandLine := fmt.Sprintf("run --waves 1,%d --concurrency %d --skip-unreachable", max(1, siteCount/10-1), *fleetConcurrency)
+	commandLine := fmt.Sprintf("run --waves 1,%d --concurrency %d --skip-unreachable", max(1, siteCount/10-1),
+		*fleetConcurrency)
 	p.expectCommand("run --concurrency 0", 2, "concurrency is 0")
 	p.expectCommand(commandLine+" --dry-run", 0, "the site is in wave 3, and would be skipped")
 
@@ -55,9 +60,11 @@ func TestFleet(t *testing.T) {
 		for range 3 {
 			stdout.Reset()
 			stderr.Reset()
-			command = exec.CommandContext(t.Context(), os.Args[0], append(strings.Fields(commandLine), "--json", "--plan", p.planPath)...)
+			command = exec.CommandContext(t.Context(), os.Args[0],
+				append(strings.Fields(commandLine), "--json", "--plan", p.planPath)...)
 			command.Stdout, command.Stderr = &stdout, &stderr
-			if _ = command.Run(); command.ProcessState.ExitCode() != 1 {
+			_ = command.Run()
+			if command.ProcessState.ExitCode() != 1 {
 				return
 			}
 			t.Logf("repeating the refused command:\n%s", stderr.String())
@@ -68,9 +75,12 @@ func TestFleet(t *testing.T) {
 	t.Logf("%d sites took %s", siteCount, time.Since(started))
 
 	var results []core.Progress
-	if err := json.Unmarshal([]byte(stdout.String()), &results); err != nil || command.ProcessState.ExitCode() != 5 || len(results) != siteCount ||
-		results[siteCount-1].Cause != core.CauseUnreachable || !strings.Contains(stderr.String(), "sites skipped as unreachable: "+lastName+"\n") {
-		t.Fatalf("%s, expected exit code 5 and only %s skipped; error: %v; output:\n%s", command.ProcessState, lastName, err, stderr.String())
+	if err := json.Unmarshal([]byte(stdout.String()), &results); err != nil || command.ProcessState.ExitCode() != 5 ||
+		len(results) != siteCount ||
+		results[siteCount-1].Cause != core.CauseUnreachable ||
+		!strings.Contains(stderr.String(), "sites skipped as unreachable: "+lastName+"\n") {
+		t.Fatalf("%s, expected exit code 5 and only %s skipped; error: %v; output:\n%s", command.ProcessState, lastName,
+			err, stderr.String())
 	}
 	status, err := p.api.GetStatus(t.Context())
 	testsupport.RequireNoError(t, err)
@@ -96,13 +106,16 @@ func TestFleet(t *testing.T) {
 func (p *topology) killLeaderInWave(siteIndex int) {
 	p.t.Helper()
 	planned := p.Plan.Sites[siteIndex]
-	testsupport.RequireNoError(p.t, testbed.WaitUntil(p.t.Context(), waitTimeout+time.Duration(siteIndex)*time.Second, func(ctx context.Context) error {
-		records, err := p.api.GetAudit(ctx, planned.Name)
-		if err == nil && !slices.ContainsFunc(records, func(record core.AuditRecord) bool { return strings.HasPrefix(record.Step, "attach") }) {
-			err = fmt.Errorf("%s has the audit records %+v, expected an attach", planned.Name, records)
-		}
-		return err
-	}))
+	testsupport.RequireNoError(p.t, testbed.WaitUntil(p.t.Context(), waitTimeout+time.Duration(siteIndex)*time.Second,
+		func(ctx context.Context) error {
+			records, err := p.api.GetAudit(ctx, planned.Name)
+			if err == nil && !slices.ContainsFunc(records, func(record core.AuditRecord) bool {
+				return strings.HasPrefix(record.Step, "attach")
+			}) {
+				err = fmt.Errorf("%s has the audit records %+v, expected an attach", planned.Name, records)
+			}
+			return err
+		}))
 	index, _, err := p.api.FindLeader(p.t.Context())
 	testsupport.RequireNoError(p.t, err)
 	p.Select(0, testbed.RoleOrchestrator)[index : index+1].Kill()

@@ -14,7 +14,8 @@ import (
 	"github.com/zorvanne/cutover/internal/plan/certs"
 )
 
-// fenceFormerClusters observes the core.SiteState.FormerClusters of the site called name. It returns when they change or ctx ends.
+// fenceFormerClusters observes the core.SiteState.FormerClusters of the site called name. It returns when they change
+// or ctx ends.
 func (s *server) fenceFormerClusters(ctx context.Context, name string) {
 	ctx, cancel := context.WithCancel(ctx)
 	var group sync.WaitGroup
@@ -23,14 +24,16 @@ func (s *server) fenceFormerClusters(ctx context.Context, name string) {
 	observed := s.log.getSnapshot().Sites[name].FormerClusters
 	for _, former := range observed {
 		site := plan.Site{Name: name, Source: former.Cluster}
-		observer := NewObserver(site, certs.NewSiteDialer(s.config.Credentials, s.newFormerClusterDialer(former.Cluster), site))
+		observer := NewObserver(site,
+			certs.NewSiteDialer(s.config.Credentials, s.newFormerClusterDialer(former.Cluster), site))
 		observer.SetPollInterval(core.ReplicaPollInterval)
 		group.Go(func() { observer.Run(ctx) })
 		group.Go(func() {
 			wakeup.RunEvery(ctx, tickInterval, func() { s.fenceFormerCluster(ctx, name, former, observer) })
 		})
 	}
-	for current := s.log.getSnapshot(); slices.EqualFunc(observed, current.Sites[name].FormerClusters, core.FormerCluster.Equal); current = s.log.getSnapshot() {
+	for current := s.log.getSnapshot(); slices.EqualFunc(observed, current.Sites[name].FormerClusters,
+		core.FormerCluster.Equal); current = s.log.getSnapshot() {
 		select {
 		case <-ctx.Done():
 			return
@@ -39,12 +42,13 @@ func (s *server) fenceFormerClusters(ctx context.Context, name string) {
 	}
 }
 
-// newFormerClusterDialer returns ControlDial, except for an address at which a site's driver currently observes another cluster.
-// With TLS, that cluster would log each attempt as a refused connection.
+// newFormerClusterDialer returns ControlDial, except for an address at which a site's driver currently observes another
+// cluster. With TLS, that cluster would log each attempt as a refused connection.
 func (s *server) newFormerClusterDialer(former plan.Cluster) network.DialFunc {
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		for name := range s.log.getSnapshot().Sites {
-			if driver, found := s.getDriver(name); found && driver.observer.GetObservation().HasOtherClusterAt(address, former.Name) {
+			if driver, found := s.getDriver(name); found &&
+				driver.observer.GetObservation().HasOtherClusterAt(address, former.Name) {
 				return nil, fmt.Errorf("%s now serves site %s, not cluster %s", address, name, former.Name)
 			}
 		}
@@ -52,7 +56,8 @@ func (s *server) newFormerClusterDialer(former plan.Cluster) network.DialFunc {
 	}
 }
 
-// fenceFormerCluster makes one attempt, if former needs a fence. Like any fence it needs a current log; see needsCurrentRecord.
+// fenceFormerCluster makes one attempt, if former needs a fence. Like any fence it needs a current log; see
+// needsCurrentRecord.
 func (s *server) fenceFormerCluster(ctx context.Context, name string, former core.FormerCluster, observer *Observer) {
 	views := observer.GetObservation()[core.RoleSource]
 	fence := s.log.getSnapshot().FindFormerClusterFence(former, views)
@@ -65,6 +70,7 @@ func (s *server) fenceFormerCluster(ctx context.Context, name string, former cor
 		return
 	}
 	_, err := observer.GetCluster(core.RoleSource).Execute(ctx, fence)
-	s.config.Logger.Warn("sent a fence to a former cluster", "site", name, "cluster", former.Cluster.Name, "epoch", fence.Fence.Configuration.Epoch, "error", err)
+	s.config.Logger.Warn("sent a fence to a former cluster", "site", name, "cluster", former.Cluster.Name, "epoch",
+		fence.Fence.Configuration.Epoch, "error", err)
 	wakeup.Sleep(ctx, core.ReplicaPollInterval) // Until the next poll the statuses do not show the fence.
 }

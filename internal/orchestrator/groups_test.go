@@ -21,10 +21,13 @@ func TestNoGroupNameBlocksAMigration(t *testing.T) {
 	p := startTopology(t)
 	source := p.Plan.Sites[0].Source
 	for _, group := range []string{"all", "a\xff", "a\x00"} {
-		_, libraryErr := client.New(t.Context(), client.Config{Group: group, Clusters: []client.Cluster{{Protocol: "v1", Endpoints: source.Endpoints}}})
+		_, libraryErr := client.New(t.Context(),
+			client.Config{Group: group, Clusters: []client.Cluster{{Protocol: "v1", Endpoints: source.Endpoints}}})
 		_, serverErr := wire.DialSession(t.Context(), source.Version, source.Endpoints[0], kv.Hello{Group: group}, nil)
-		if invalid := (&kv.Error{Code: kv.CodeInvalidRequest}); !errors.Is(libraryErr, invalid) || !errors.Is(serverErr, invalid) {
-			t.Fatalf("group %q got %v from the library and %v from the server, expected two refusals", group, libraryErr, serverErr)
+		if invalid := (&kv.Error{Code: kv.CodeInvalidRequest}); !errors.Is(libraryErr, invalid) ||
+			!errors.Is(serverErr, invalid) {
+			t.Fatalf("group %q got %v from the library and %v from the server, expected two refusals", group,
+				libraryErr, serverErr)
 		}
 	}
 	for _, group := range []string{"", "a$(touch ran)", "--json", "it's\x1b[2J"} {

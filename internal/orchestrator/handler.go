@@ -72,7 +72,8 @@ func (s *server) handleReplica(writer http.ResponseWriter, request *http.Request
 	isLeader := s.confirmLeadership(request.Context())
 	state := s.node.GetState()
 	writeJSON(writer, http.StatusOK, Replica{
-		Name: s.config.Name, Leader: state.Leader, IsLeader: isLeader, Term: state.Term, IsDiskFull: isDiskFull(s.space),
+		Name: s.config.Name, Leader: state.Leader, IsLeader: isLeader, Term: state.Term,
+		IsDiskFull:     isDiskFull(s.space),
 		ConnectedPeers: s.node.ListConnectedPeers(), JoinWait: state.Wait,
 	})
 }
@@ -87,7 +88,10 @@ func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) {
 			observation, progress = driver.observer.GetObservation(), *driver.progress.Load()
 		}
 		site := state.Sites[name]
-		view := core.OrchestratorView{HasLeader: true, LogStall: status.LogStall, FullDiskReplicas: s.listFullDiskReplicas(), Orchestration: site.DescribeOrchestration(progress)}
+		view := core.OrchestratorView{
+			HasLeader: true, LogStall: status.LogStall, FullDiskReplicas: s.listFullDiskReplicas(),
+			Orchestration: site.DescribeOrchestration(progress),
+		}
 		status.Sites = append(status.Sites, core.DescribeSite(site.Site, site.Settings, observation, view))
 	}
 	writeJSON(writer, http.StatusOK, status)
@@ -108,7 +112,8 @@ func (s *server) handleProgress(writer http.ResponseWriter, request *http.Reques
 		return false
 	})
 	if !found {
-		writeError(writer, http.StatusNotFound, "the orchestrator has no operation %q on site %q; repeat the command", id, site)
+		writeError(writer, http.StatusNotFound, "the orchestrator has no operation %q on site %q; repeat the command",
+			id, site)
 		return
 	}
 	var observation core.Observation
@@ -122,7 +127,9 @@ func (s *server) handleProgress(writer http.ResponseWriter, request *http.Reques
 }
 
 // readSubmission answers the request itself if it returns false.
-func (s *server) readSubmission(writer http.ResponseWriter, request *http.Request) (_ core.Origin, submission core.Submission, isValid bool) {
+func (s *server) readSubmission(
+	writer http.ResponseWriter, request *http.Request,
+) (_ core.Origin, submission core.Submission, isValid bool) {
 	origin, err := authorizeOrder(request)
 	if err != nil {
 		s.config.Logger.Warn("refused a step", "identity", origin.Identity, "client", origin.Address)
@@ -177,14 +184,17 @@ func (s *server) handleSubmission(writer http.ResponseWriter, request *http.Requ
 		writeUnavailable(writer, stall.String())
 		return
 	}
-	s.config.Logger.Info("received a step", "step", submission.Step.String(), "sites", submission.Sites, "id", submission.ID, "identity", origin.Identity, "client", origin.Address)
+	s.config.Logger.Info("received a step", "step", submission.Step.String(), "sites", submission.Sites, "id",
+		submission.ID, "identity", origin.Identity, "client", origin.Address)
 	refusals := s.reviewSubmission(request.Context(), submission)
 	ctx, cancel := context.WithTimeout(request.Context(), quorumTimeout)
 	defer cancel()
-	err := s.commitEntry(ctx, core.Entry{Origin: origin, Submission: &submission, Refusals: refusals}, func(state core.State) bool {
-		_, found := state.Sites[state.GetOperationSite(submission.Sites[0], submission.ID)].FindProgress(submission.ID)
-		return found
-	})
+	err := s.commitEntry(ctx, core.Entry{Origin: origin, Submission: &submission, Refusals: refusals},
+		func(state core.State) bool {
+			_, found := state.Sites[state.GetOperationSite(submission.Sites[0], submission.ID)].FindProgress(
+				submission.ID)
+			return found
+		})
 	if err != nil {
 		writeError(writer, http.StatusServiceUnavailable, "the submission was not committed in %s", quorumTimeout)
 		return

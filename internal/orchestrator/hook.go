@@ -18,7 +18,9 @@ import (
 const maxHookResponseBytes, maxHookReasonBytes = 1 << 20, 200
 
 // hookClient follows no redirect, because one to a login page would pass.
-var hookClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+var hookClient = &http.Client{CheckRedirect: func(*http.Request, []*http.Request) error {
+	return http.ErrUseLastResponse
+}}
 
 // callHook returns nil if the hook passes.
 func callHook(ctx context.Context, call *core.HookCall) error {
@@ -54,7 +56,8 @@ func queryPrometheus(ctx context.Context, baseURL, query string) error {
 	case err != nil || answer.Status != "success":
 		return errors.New("the answer is not a result of Prometheus's query API")
 	case answer.Data.ResultType != "vector":
-		return fmt.Errorf("the query's result is a %.20q; expected an instant vector, as in an alert rule", answer.Data.ResultType)
+		return fmt.Errorf("the query's result is a %.20q; expected an instant vector, as in an alert rule",
+			answer.Data.ResultType)
 	case len(answer.Data.Result) > 0:
 		return fmt.Errorf("the query returns %s", formatHookReason(answer.Data.Result[0]))
 	}

@@ -17,7 +17,8 @@ import (
 const (
 	// logFormatVersion is the first byte of every log entry and checkpoint. JSON follows it.
 	logFormatVersion = 3
-	// earlierLogFormatVersion is only read. A leader's claim has logFormatVersion, so it upgrades the log before any decision.
+	// earlierLogFormatVersion is only read. A leader's claim has logFormatVersion, so it upgrades the log before any
+	// decision.
 	earlierLogFormatVersion = 2
 	// releasedLogFormatVersion is that of v0.1.0, whose submissions have another meaning.
 	releasedLogFormatVersion = 1
@@ -62,9 +63,13 @@ func (l *decisionLog) getSnapshot() *snapshot { return l.current.Load() }
 
 func (l *decisionLog) publishState(state core.State, format byte) {
 	previous := l.getSnapshot()
-	next := &snapshot{State: state, format: format, replaced: make(chan struct{}), siteReplaced: make(map[string]chan struct{}, len(state.Sites))}
+	next := &snapshot{
+		State: state, format: format, replaced: make(chan struct{}),
+		siteReplaced: make(map[string]chan struct{}, len(state.Sites)),
+	}
 	for name, site := range state.Sites {
-		if next.siteReplaced[name] = previous.siteReplaced[name]; next.siteReplaced[name] == nil || site.Version != previous.Sites[name].Version {
+		next.siteReplaced[name] = previous.siteReplaced[name]
+		if next.siteReplaced[name] == nil || site.Version != previous.Sites[name].Version {
 			next.siteReplaced[name] = make(chan struct{})
 		}
 	}
@@ -83,13 +88,16 @@ func encodeRecord(format byte, value any) ([]byte, error) {
 }
 
 func encodeRestart(restart consensus.Restart) []byte {
-	data, _ := encodeRecord(logFormatVersion, core.Entry{Restart: true, IsFromCopies: restart.IsFromCopies}) // Booleans always encode.
+	// Booleans always encode.
+	data, _ := encodeRecord(logFormatVersion, core.Entry{Restart: true, IsFromCopies: restart.IsFromCopies})
 	return data
 }
 
 func decodeRecord(data []byte, value any) error {
 	if len(data) == 0 || data[0] < releasedLogFormatVersion || data[0] > logFormatVersion {
-		return fmt.Errorf("not an orchestrator record of format %d or earlier; is this the data directory of a node, or of a newer release?", logFormatVersion)
+		return fmt.Errorf(
+			"not an orchestrator record of format %d or earlier; is this the data directory of a node, or of a "+
+				"newer release?", logFormatVersion)
 	}
 	return json.Unmarshal(data[1:], value)
 }
@@ -140,7 +148,10 @@ func (l *decisionLog) storeReach(reach *core.Reach) {
 }
 
 func (l *decisionLog) logDecision(decision *core.Decision) {
-	attributes := []any{"site", decision.Site, "kind", decision.Kind, "epoch", decision.Record.Transition.To.Epoch, "reason", decision.Reason}
+	attributes := []any{
+		"site", decision.Site, "kind", decision.Kind, "epoch", decision.Record.Transition.To.Epoch, "reason",
+		decision.Reason,
+	}
 	if decision.Outcome != "" {
 		attributes = append(attributes, "outcome", decision.Outcome, "message", decision.Message)
 	}

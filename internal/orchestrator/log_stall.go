@@ -45,7 +45,8 @@ func (p *proposalTracker) getPendingAge(now time.Time, appliedIndex uint64) time
 }
 
 func (s *server) probeLog(ctx context.Context) {
-	if raft := s.node.GetState(); raft.Leader != "" && s.proposals.getPendingAge(time.Now(), raft.AppliedIndex) > logProbeInterval {
+	if raft := s.node.GetState(); raft.Leader != "" &&
+		s.proposals.getPendingAge(time.Now(), raft.AppliedIndex) > logProbeInterval {
 		s.proposeEntry(ctx, logEntry{})
 	}
 }

@@ -36,17 +36,19 @@ func TestFailedSubmissionSaysWhetherItMayStillRun(t *testing.T) {
 	for _, hasNoEffect := range []bool{false, true} {
 		ctx, cancel := context.WithCancel(t.Context())
 		var wasSubmitted atomic.Bool
-		replica := httptest.NewServer(addVersionHeader(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			switch {
-			case wasSubmitted.Load():
-				cancel()
-			case request.Method == http.MethodGet:
-				writeJSON(writer, http.StatusOK, Replica{IsLeader: true})
-			default:
-				wasSubmitted.Store(true)
-				writeJSON(writer, http.StatusServiceUnavailable, errorBody{Error: "stalled", HasNoEffect: hasNoEffect})
-			}
-		})))
+		replica := httptest.NewServer(
+			addVersionHeader(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				switch {
+				case wasSubmitted.Load():
+					cancel()
+				case request.Method == http.MethodGet:
+					writeJSON(writer, http.StatusOK, Replica{IsLeader: true})
+				default:
+					wasSubmitted.Store(true)
+					writeJSON(writer, http.StatusServiceUnavailable,
+						errorBody{Error: "stalled", HasNoEffect: hasNoEffect})
+				}
+			})))
 		client := NewClient(&plan.Plan{Orchestrators: []string{replica.Listener.Addr().String()}}, network.DialTCP)
 		_, err := client.RunStep(ctx, "site", core.Step{Action: core.ActionSeed}, nil)
 		if err == nil || strings.Contains(err.Error(), "may still run") == hasNoEffect {

@@ -15,9 +15,11 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-const submissionEntry = "\x01" + `{"submission": {"id": "a", "sites": ["s"], "step": {"action": "run"}, "plan": {"orchestrators": ["h:1"], "sites": [{
+const submissionEntry = "\x01" + `{"submission": {"id": "a", "sites": ["s"], "step": {"action": "run"},
+	"plan": {"orchestrators": ["h:1"], "sites": [{
 	"name": "s", "groups": ["g"], "bridges": [{"name": "b", "source_relay": "h:2", "target_relay": "h:3"}],
-	"source": {"name": "old", "version": "v1", "endpoints": ["h:4"]}, "target": {"name": "new", "version": "v2", "endpoints": ["h:5"]}}]}}}`
+	"source": {"name": "old", "version": "v1", "endpoints": ["h:4"]},
+	"target": {"name": "new", "version": "v2", "endpoints": ["h:5"]}}]}}}`
 
 func checkRestoreEqualsState(t *testing.T, original *decisionLog) {
 	t.Helper()
@@ -46,7 +48,8 @@ func TestCheckpointKeepsARunningOperation(t *testing.T) {
 		t.Fatal(err)
 	}
 	state := restored.getSnapshot().State
-	if difference := cmp.Diff(log.getSnapshot().State, state); difference != "" || state.Sites["s"].Record.Operation == nil {
+	if difference := cmp.Diff(log.getSnapshot().State, state); difference != "" ||
+		state.Sites["s"].Record.Operation == nil {
 		t.Fatalf("restored %+v, expected the running operation\n%s", state, difference)
 	}
 }
@@ -63,14 +66,18 @@ func TestReleasedSubmissionsKeepTheirMeaning(t *testing.T) {
 		expiryRate float64
 		bakeTime   time.Duration
 	}{"\x01": {100, time.Minute}, "\x02": {0, 5 * time.Second}} {
-		first := format + strings.Replace(submissionEntry[1:], `"plan": {`, `"plan": {"settings": {"gates": {"max_lease_expiry_rate": 0}}, `, 1)
-		second := strings.NewReplacer(`"id": "a"`, `"id": "b"`, `"settings": {`, `"settings": {"bake_time_ns": 60000000000, `).Replace(first)
+		first := format + strings.Replace(submissionEntry[1:], `"plan": {`,
+			`"plan": {"settings": {"gates": {"max_lease_expiry_rate": 0}}, `, 1)
+		second := strings.NewReplacer(`"id": "a"`, `"id": "b"`, `"settings": {`,
+			`"settings": {"bake_time_ns": 60000000000, `).Replace(first)
 		log := newDecisionLog(slog.New(slog.DiscardHandler))
 		if err := log.Apply(1, [][]byte{[]byte(first), []byte(second)}); err != nil {
 			t.Fatal(err)
 		}
-		if settings := log.getSnapshot().Sites["s"].Settings; *settings.Gates.MaxLeaseExpiryRate != expected.expiryRate || *settings.BakeTime != expected.bakeTime {
-			t.Errorf("format %q: got %v and %v, expected %+v", format, *settings.Gates.MaxLeaseExpiryRate, *settings.BakeTime, expected)
+		if settings := log.getSnapshot().Sites["s"].Settings; *settings.Gates.MaxLeaseExpiryRate !=
+			expected.expiryRate || *settings.BakeTime != expected.bakeTime {
+			t.Errorf("format %q: got %v and %v, expected %+v", format, *settings.Gates.MaxLeaseExpiryRate,
+				*settings.BakeTime, expected)
 		}
 		checkRestoreEqualsState(t, log)
 	}
@@ -78,18 +85,22 @@ func TestReleasedSubmissionsKeepTheirMeaning(t *testing.T) {
 
 func TestStoredEntriesOfFormat2KeepTheirEffect(t *testing.T) {
 	pause := "\x02" + strings.Replace(submissionEntry[1:], `"run"`, `"pause"`, 1)
-	otherTarget := "\x02" + strings.NewReplacer(`"id": "a"`, `"id": "b"`, `"new"`, `"other"`).Replace(submissionEntry[1:])
+	otherTarget := "\x02" + strings.NewReplacer(`"id": "a"`, `"id": "b"`, `"new"`,
+		`"other"`).Replace(submissionEntry[1:])
 	for format, expectsPause := range map[byte]bool{earlierLogFormatVersion: false, logFormatVersion: true} {
-		original, restored := newDecisionLog(slog.New(slog.DiscardHandler)), newDecisionLog(slog.New(slog.DiscardHandler))
+		original, restored := newDecisionLog(slog.New(slog.DiscardHandler)),
+			newDecisionLog(slog.New(slog.DiscardHandler))
 		if err := original.Apply(1, [][]byte{{format, '{', '}'}, []byte(pause)}); err != nil {
 			t.Fatal(err)
 		}
 		root, err := original.Checkpoint()(t.Context(), disk.Root{})
-		if err = errors.Join(err, restored.Restore(root), restored.Apply(2, [][]byte{[]byte(otherTarget)})); err != nil {
+		if err = errors.Join(err, restored.Restore(root),
+			restored.Apply(2, [][]byte{[]byte(otherTarget)})); err != nil {
 			t.Fatal(err)
 		}
 		if isPaused := restored.getSnapshot().Sites["s"].Paused; isPaused != expectsPause || root.Data[0] != format {
-			t.Errorf("format %d: paused is %t after a checkpoint of format %d, expected %t", format, isPaused, root.Data[0], expectsPause)
+			t.Errorf("format %d: paused is %t after a checkpoint of format %d, expected %t", format, isPaused,
+				root.Data[0], expectsPause)
 		}
 	}
 }
@@ -105,22 +116,26 @@ func FuzzApplyEntry(f *testing.F) {
 	})
 }
 
-func TestRestartFromCopiesMarksTheSitesUntilTheirAdoption(t *testing.T) {
+func TestRestartFromCopiesMarksTheSitesUntilTheirReconciliation(t *testing.T) {
 	log := newDecisionLog(slog.New(slog.DiscardHandler))
 	testsupport.RequireNoError(t, log.Apply(1, [][]byte{[]byte(submissionEntry)}))
 	for index, isFromCopies := range []bool{false, true, false} {
-		testsupport.RequireNoError(t, log.Apply(2, [][]byte{encodeRestart(consensus.Restart{IsFromCopies: isFromCopies})}))
-		if record := log.getSnapshot().Sites["s"].Record; !record.IsUnproven || record.IsCopied != (index > 0) {
-			t.Errorf("after restart %d, IsUnproven is %t and IsCopied %t", index, record.IsUnproven, record.IsCopied)
+		testsupport.RequireNoError(t,
+			log.Apply(2, [][]byte{encodeRestart(consensus.Restart{IsFromCopies: isFromCopies})}))
+		if record := log.getSnapshot().Sites["s"].Record; !record.IsUnverified || record.IsCopied != (index > 0) {
+			t.Errorf("after restart %d, IsUnverified is %t and IsCopied %t", index, record.IsUnverified,
+				record.IsCopied)
 		}
 	}
 }
 
 func TestNewVersionSignalsOnlyItsSite(t *testing.T) {
 	log := newDecisionLog(slog.Default())
-	log.publishState(core.State{Sites: map[string]core.SiteState{"changed": {Version: 1}, "same": {Version: 1}}}, logFormatVersion)
+	log.publishState(core.State{Sites: map[string]core.SiteState{"changed": {Version: 1}, "same": {Version: 1}}},
+		logFormatVersion)
 	first := log.getSnapshot()
-	log.publishState(core.State{Sites: map[string]core.SiteState{"changed": {Version: 2}, "same": {Version: 1}}}, logFormatVersion)
+	log.publishState(core.State{Sites: map[string]core.SiteState{"changed": {Version: 2}, "same": {Version: 1}}},
+		logFormatVersion)
 	for name, expected := range map[string]bool{"changed": true, "same": false} {
 		isSignaled := true
 		select {

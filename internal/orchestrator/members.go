@@ -19,7 +19,8 @@ func (s *server) handleDeclaration(writer http.ResponseWriter, request *http.Req
 		return
 	}
 	var declaration consensus.Declaration
-	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes)).Decode(&declaration); err != nil {
+	if err := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxRequestBytes)).Decode(&declaration); err !=
+		nil {
 		writeError(writer, http.StatusBadRequest, "invalid declaration: %v", err)
 		return
 	}
@@ -39,7 +40,7 @@ func (c *Client) GetReplica(ctx context.Context, address string) (replica Replic
 }
 
 // DeclareDestroyed calls consensus.Node.DeclareDestroyed on the replica at address. Only ctx bounds it,
-// because that replica's polls of a silent member outlast requestTimeout.
+// because that replica's polls of an unresponsive member outlast requestTimeout.
 func (c *Client) DeclareDestroyed(ctx context.Context, address string, declaration consensus.Declaration) error {
 	unbounded := &Client{http: &http.Client{Transport: c.http.Transport}}
 	return unbounded.callReplica(ctx, address, declarationsPath, declaration, &struct{}{})

@@ -38,7 +38,9 @@ func TestFinishedTargetMigratesToNewNodes(t *testing.T) {
 	p.runSteps("move billing", "cancel", "run")
 	p.checkWrites()
 	p.runSteps("rollback all")
-	p.waitForStatus("the earlier target as primary", func(status core.SiteStatus) bool { return status.Primary == "target" })
+	p.waitForStatus("the earlier target as primary", func(status core.SiteStatus) bool {
+		return status.Primary == "target"
+	})
 	p.runSteps("run", "retire")
 	p.Select(0, testbed.RoleTarget).Terminate()
 	p.checkWrites()
@@ -75,9 +77,10 @@ func (p *topology) startNextMigration() {
 	}
 	startServer := func(name string, arguments ...string) {
 		arguments = append([]string{"serve"}, append(arguments, "--name", name)...)
-		child, err := testbed.StartChild(os.Args[0], arguments, filepath.Join(directory, name+".log"), func(output io.Reader) {
-			_, _ = io.Copy(io.Discard, output)
-		})
+		child, err := testbed.StartChild(os.Args[0], arguments, filepath.Join(directory, name+".log"),
+			func(output io.Reader) {
+				_, _ = io.Copy(io.Discard, output)
+			})
 		if err != nil {
 			p.t.Fatal(err)
 		}
@@ -97,7 +100,8 @@ func (p *topology) startNextMigration() {
 	}
 	for index, name := range names {
 		startServer(name, "node", "--version", "v2", "--cluster", "newer",
-			"--listen", site.Target.Endpoints[index], "--peers", strings.Join(peers, ","), "--data-dir", filepath.Join(directory, name))
+			"--listen", site.Target.Endpoints[index], "--peers", strings.Join(peers, ","), "--data-dir",
+			filepath.Join(directory, name))
 	}
 	startServer("next-bridge", "bridge", "--plan", p.planPath)
 }

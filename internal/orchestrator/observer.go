@@ -10,14 +10,15 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// firstAnswerTimeout is how long WaitForAnswers waits for a silent node. A first answer takes four round trips:
-// TCP, TLS, the protocol's handshake and the poll. Over a round trip of more than 500 ms no status stays fresh.
+// firstAnswerTimeout is how long WaitForAnswers waits for an unresponsive node. A first answer takes four round trips:
+// TCP, TLS, the protocol's handshake and the poll. Over a round trip of more than 500 ms no status stays recent.
 const firstAnswerTimeout = 2200 * time.Millisecond
 
 // Cluster is what the orchestrator needs of a cluster of any kind.
@@ -39,8 +40,8 @@ type ClusterOpener func(planned plan.Cluster) Cluster
 type Observer struct {
 	// clusters is indexed by core.Role.
 	clusters [3]Cluster
-	// inspect is nil if the polls show everything.
-	inspect func(context.Context) ([]replication.Finding, error)
+	// adapter is nil unless the source is unmodified etcd.
+	adapter *etcd.Adapter
 }
 
 // NewObserver returns an observer of site. It polls while Run runs.
@@ -56,7 +57,9 @@ func NewObserver(site plan.Site, dial network.DialFunc) *Observer {
 func newObserverWithOpener(site plan.Site, openCluster ClusterOpener) *Observer {
 	var o Observer
 	gateways := plan.Cluster{Version: codec.V1, Endpoints: site.ListGateways()}
-	for role, planned := range []plan.Cluster{core.RoleSource: site.Source, core.RoleTarget: site.Target, core.RoleGateway: gateways} {
+	for role, planned := range []plan.Cluster{
+		core.RoleSource: site.Source, core.RoleTarget: site.Target, core.RoleGateway: gateways,
+	} {
 		o.clusters[role] = openCluster(planned)
 	}
 	return &o
@@ -67,10 +70,10 @@ func (o *Observer) GetCluster(role core.Role) Cluster { return o.clusters[role] 
 
 // Inspect checks what the polls do not show. It needs Run, and may take as long as a scan.
 func (o *Observer) Inspect(ctx context.Context) ([]replication.Finding, error) {
-	if o.inspect == nil {
+	if o.adapter == nil {
 		return nil, nil
 	}
-	return o.inspect(ctx)
+	return o.adapter.Inspect(ctx)
 }
 
 // SetPollInterval replaces the time between two polls of a node. Call it before Run.
@@ -100,7 +103,8 @@ func (o *Observer) GetObservation() core.Observation {
 	return observation
 }
 
-// WaitForAnswers returns once every node has answered, refused the connection or stayed silent for firstAnswerTimeout, or ctx has ended.
+// WaitForAnswers returns once every node has answered, refused the connection or stayed unresponsive for
+// firstAnswerTimeout, or ctx has ended.
 func (o *Observer) WaitForAnswers(ctx context.Context) {
 	for role := range o.clusters {
 		for index := range o.GetObservation()[role] {
@@ -111,7 +115,8 @@ func (o *Observer) WaitForAnswers(ctx context.Context) {
 	}
 	// Until then a status cannot tell whether a standby that has stopped following is quarantined.
 	isScanning := func(node core.NodeView) bool { return node.Status != nil && node.Status.Adapter.Strays.IsIncomplete }
-	for start := time.Now(); ctx.Err() == nil && time.Since(start) < firstAnswerTimeout; time.Sleep(10 * time.Millisecond) {
+	for start := time.Now(); ctx.Err() == nil &&
+		time.Since(start) < firstAnswerTimeout; time.Sleep(10 * time.Millisecond) {
 		observation := o.GetObservation()
 		if !slices.ContainsFunc(slices.Concat(observation[core.RoleSource], observation[core.RoleTarget]), isScanning) {
 			return
@@ -119,7 +124,8 @@ func (o *Observer) WaitForAnswers(ctx context.Context) {
 	}
 }
 
-// isAwaited does not trust a poll's error alone, because a poll gives up on a connection attempt that may still succeed.
+// isAwaited does not trust a poll's error alone, because a poll gives up on a connection attempt that may still
+// succeed.
 func isAwaited(node core.NodeView) bool {
 	hasFailed := node.Err != nil && errors.As(node.DialErr, new(syscall.Errno))
 	return node.Status == nil && !hasFailed && node.Age < firstAnswerTimeout

@@ -8,7 +8,8 @@ import (
 	"strings"
 )
 
-// clientHeader marks a request of Client. The Fetch standard forbids a web page to set a header whose name begins with "Sec-".
+// clientHeader marks a request of Client. The Fetch standard forbids a web page to set a header whose name begins with
+// "Sec-".
 const clientHeader = "Sec-Cutover-Client"
 
 // refuseForeignPages keeps a web page from using the operator's browser, with its network position and its
@@ -21,8 +22,11 @@ func (s *server) refuseForeignPages(handler http.Handler) http.Handler {
 			writeError(writer, http.StatusForbidden, "%v", err)
 			return
 		}
-		if host := (&url.URL{Host: request.Host}).Hostname(); request.Header.Get(clientHeader) == "" && !s.isOwnHost(host) {
-			writeError(writer, http.StatusForbidden, "Host %q is not a name of replica %s; use its IP address, or start it with --host NAME", host, s.config.Name)
+		if host := (&url.URL{Host: request.Host}).Hostname(); request.Header.Get(clientHeader) == "" &&
+			!s.isOwnHost(host) {
+			writeError(writer, http.StatusForbidden,
+				"Host %q is not a name of replica %s; use its IP address, or start it with --host NAME", host,
+				s.config.Name)
 			return
 		}
 		handler.ServeHTTP(writer, request)

@@ -37,7 +37,8 @@ func startSoleReplica(t *testing.T, usesTLS bool) network.DialFunc {
 	policy := security.Policy{Logger: logger}
 	var operator *security.Credentials
 	if root := filepath.Join(directory, "certs"); usesTLS {
-		policy.Credentials, operator = issueCredentials(t, root, certs.Orchestrator), issueCredentials(t, root, certs.DefaultOperator)
+		policy.Credentials, operator = issueCredentials(t, root, certs.Orchestrator),
+			issueCredentials(t, root, certs.DefaultOperator)
 	}
 	listener, err := policy.Listen(network.ClassClient, "127.0.0.1:0", security.ProtocolHTTP, certs.AnyOperator)
 	testsupport.RequireNoError(t, err)
@@ -47,9 +48,12 @@ func startSoleReplica(t *testing.T, usesTLS bool) network.DialFunc {
 	t.Cleanup(running.Wait)
 	running.Go(func() {
 		err := orchestrator.Run(t.Context(), orchestrator.Config{
-			Name: "o1", Peers: []consensus.Peer{{Name: "o1", Address: peerListener.Addr().String()}}, DataDirectory: filepath.Join(directory, "data"),
-			Listener: listener, PeerListener: peerListener, PeerDial: network.DialTCP, ControlDial: network.DialTCP,
-			Credentials: policy.Credentials, HostNames: []string{"listed.test"}, Logger: logger, Exporter: &metrics.Exporter{},
+			Name: "o1", Peers: []consensus.Peer{{Name: "o1", Address: peerListener.Addr().String()}},
+			DataDirectory: filepath.Join(directory, "data"),
+			Listener:      listener, PeerListener: peerListener, PeerDial: network.DialTCP,
+			ControlDial: network.DialTCP,
+			Credentials: policy.Credentials, HostNames: []string{"listed.test"}, Logger: logger,
+			Exporter: &metrics.Exporter{},
 		})
 		if err != nil {
 			t.Errorf("the replica failed: %v", err)
@@ -69,7 +73,10 @@ func TestAPIRefusesForeignPages(t *testing.T) {
 			_, _, err := api.FindLeader(ctx)
 			return err
 		}))
-		browser := http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) }}}
+		browser := http.Client{Transport: &http.Transport{DialContext: func(ctx context.Context, _,
+			address string) (net.Conn, error) {
+			return dial(ctx, address)
+		}}}
 		defer browser.CloseIdleConnections()
 		for _, test := range []struct {
 			method, url, header string
@@ -86,7 +93,8 @@ func TestAPIRefusesForeignPages(t *testing.T) {
 			{http.MethodGet, "Listed.test.:7000/", "", false},
 			{http.MethodGet, "certified.test/", "", !usesTLS},
 		} {
-			request, err := http.NewRequestWithContext(t.Context(), test.method, "http://"+test.url, strings.NewReader("{}"))
+			request, err := http.NewRequestWithContext(t.Context(), test.method, "http://"+test.url,
+				strings.NewReader("{}"))
 			testsupport.RequireNoError(t, err)
 			request.Header.Set("Content-Type", "application/json")
 			if name, value, found := strings.Cut(test.header, ": "); found {

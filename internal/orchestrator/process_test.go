@@ -48,7 +48,8 @@ func TestCommandLine(t *testing.T) {
 	p.expectCommand("preflight", 1, "no orchestrator leader is reachable")
 	p.expectCommand("status", 0, "DOWN", "standalone", "0/5")
 	var report struct{ Sites []core.SiteStatus }
-	if err := json.Unmarshal([]byte(p.expectCommand("status --json", 0, "sites")), &report); err != nil || report.Sites[0].Primary != "target" {
+	if err := json.Unmarshal([]byte(p.expectCommand("status --json", 0, "sites")), &report); err != nil ||
+		report.Sites[0].Primary != "target" {
 		t.Fatalf("status is %+v, expected primary target; error: %v", report, err)
 	}
 }
@@ -57,12 +58,14 @@ func TestLeaderIsKilledInsideEveryStep(t *testing.T) {
 	p := startTopology(t)
 	var triggers []*testbed.Trigger
 	for _, point := range []string{
-		"orchestrator.decided.attach", "orchestrator.sent.open_link", orchestrator.PointMidMove, orchestrator.PointBeforeFence,
+		"orchestrator.decided.attach", "orchestrator.sent.open_link", orchestrator.PointMidMove,
+		orchestrator.PointBeforeFence,
 		"orchestrator.decided.promote", "orchestrator.sent.rollback", "orchestrator.decided.retire",
 	} {
-		triggers = append(triggers, p.Select(0, testbed.RoleOrchestrator).ArmPoint(point, fault.ActionPause, func(leader *testbed.Process) {
-			testbed.Processes{leader}.Kill()()
-		}))
+		triggers = append(triggers,
+			p.Select(0, testbed.RoleOrchestrator).ArmPoint(point, fault.ActionPause, func(leader *testbed.Process) {
+				testbed.Processes{leader}.Kill()()
+			}))
 	}
 	p.runSteps("run", "rollback all", "run", "retire")
 	for index, trigger := range triggers {
@@ -85,11 +88,15 @@ func TestLostClustersAreRecovered(t *testing.T) {
 	p.waitForStatus("a forced rollback", func(status core.SiteStatus) bool { return status.Primary == "source" })
 	p.checkWrites()
 	restart()
-	p.waitForStatus("a verified second seed", func(status core.SiteStatus) bool { return status.Seed > 1 && status.Verified })
+	p.waitForStatus("a verified second seed", func(status core.SiteStatus) bool {
+		return status.Seed > 1 && status.Verified
+	})
 	p.runSteps("promote")
 
 	restart = p.Select(0, testbed.RoleSource).Kill()
-	p.waitForStatus("a detach", func(status core.SiteStatus) bool { return status.Mode == "async" && status.Primary == "target" })
+	p.waitForStatus("a detach", func(status core.SiteStatus) bool {
+		return status.Mode == "async" && status.Primary == "target"
+	})
 	p.checkWrites()
 	restart()
 	p.waitForStatus("a reattach", func(status core.SiteStatus) bool { return status.Mode == "sync" })
@@ -111,7 +118,8 @@ func TestLeaderThatReachesNoNodeHandsOver(t *testing.T) {
 func TestRetireIsRefusedUntilAnUnobservedNodeStops(t *testing.T) {
 	p := startTopology(t)
 	p.runSteps("run")
-	// Only the orchestrator loses the node: the plan of the next step has a listener that never answers as its endpoint.
+	// Only the orchestrator loses the node: the plan of the next step has a listener that never answers as its
+	// endpoint.
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -148,7 +156,9 @@ func TestAllReplicasRestartWithAndWithoutTheirDisks(t *testing.T) {
 	}
 	restart()
 	p.runSteps("rollback all")
-	p.waitForStatus("the source as primary", func(status core.SiteStatus) bool { return status.Primary == "source" && status.Epoch > 3 })
+	p.waitForStatus("the source as primary", func(status core.SiteStatus) bool {
+		return status.Primary == "source" && status.Epoch > 3
+	})
 	p.checkWrites()
 }
 
@@ -170,7 +180,8 @@ func TestAPIRejectsBadRequests(t *testing.T) {
 		{index, http.MethodGet, "", "", http.StatusNotFound},
 		{follower, http.MethodPost, "application/json", "{}", http.StatusServiceUnavailable},
 	} {
-		request, err := http.NewRequestWithContext(t.Context(), test.method, "http://"+p.Plan.Orchestrators[test.replica]+"/v1/operations", strings.NewReader(test.body))
+		request, err := http.NewRequestWithContext(t.Context(), test.method,
+			"http://"+p.Plan.Orchestrators[test.replica]+"/v1/operations", strings.NewReader(test.body))
 		if err != nil {
 			t.Fatal(err)
 		}

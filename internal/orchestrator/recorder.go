@@ -16,7 +16,8 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// recordInterval separates two polls of a node by a recorder. It keeps a status fresh at a quarter of the driver's cost.
+// recordInterval separates two polls of a node by a recorder. It keeps a status recent at a quarter of the driver's
+// cost.
 const recordInterval = core.ReplicaPollInterval
 
 // siteRecorder keeps one site's timeline. Every replica has one for each site, so the
@@ -64,8 +65,9 @@ func (s *server) recordClusters(ctx context.Context, site plan.Site, recorder *s
 		}
 		raft := s.node.GetState()
 		view := core.OrchestratorView{
-			HasLeader: raft.Leader != "" && !raft.Recovering, LogStall: s.findLogStall(), FullDiskReplicas: s.listFullDiskReplicas(),
-			Orchestration: state.DescribeOrchestration(progress),
+			HasLeader: raft.Leader != "" && !raft.Recovering, LogStall: s.findLogStall(),
+			FullDiskReplicas: s.listFullDiskReplicas(),
+			Orchestration:    state.DescribeOrchestration(progress),
 		}
 		status := core.DescribeSite(state.Site, state.Settings, observer.GetObservation(), view)
 		if running := status.Orchestration.Running; running != nil {
@@ -93,7 +95,8 @@ func (s *server) recordSteps(ctx context.Context, name string, recorder *siteRec
 		if !raft.Recovering {
 			recorder.mutex.Lock()
 			recorder.timeline.SetRunningStep(now, record.Operation.DescribeActiveTask())
-			if kind := record.Transition.Kind; record.Transition != previous.Transition && (kind == replication.ForcedRollback || kind == replication.Detach) {
+			if kind := record.Transition.Kind; record.Transition != previous.Transition &&
+				(kind == replication.ForcedRollback || kind == replication.Detach) {
 				recorder.timeline.AddMark(dashboard.Mark{Label: kind.String(), Start: now, End: now, IsFailure: true})
 			}
 			recorder.mutex.Unlock()
@@ -126,7 +129,8 @@ func (s *server) listRecordedSites(start time.Time) []dashboard.Site {
 		if recorder, found := value.(*siteRecorder); found {
 			recorder.mutex.Lock()
 			if recorder.status != nil {
-				sites = append(sites, dashboard.Site{Name: name, Status: recorder.status, Timeline: recorder.timeline.CopySince(start)})
+				sites = append(sites,
+					dashboard.Site{Name: name, Status: recorder.status, Timeline: recorder.timeline.CopySince(start)})
 			}
 			recorder.mutex.Unlock()
 		}
@@ -137,7 +141,8 @@ func (s *server) listRecordedSites(start time.Time) []dashboard.Site {
 func (s *server) getDashboardPage(start time.Time) dashboard.Page {
 	page := dashboard.Page{Title: "cutover", Subtitle: "replica " + s.config.Name, Sites: s.listRecordedSites(start)}
 	raft := s.node.GetState()
-	page.MayLackSites = raft.Leader == "" || raft.Recovering || len(page.Sites) < len(s.log.getSnapshot().ListActiveSites())
+	page.MayLackSites = raft.Leader == "" || raft.Recovering ||
+		len(page.Sites) < len(s.log.getSnapshot().ListActiveSites())
 	switch {
 	case raft.IsLeader:
 		page.Subtitle += ", the leader"
@@ -152,7 +157,8 @@ func (s *server) getDashboardPage(start time.Time) dashboard.Page {
 func (s *server) getMetricsSnapshot() metrics.Snapshot {
 	snapshot := metrics.Orchestrator{Raft: s.node.GetState()}
 	for _, site := range s.listRecordedSites(time.Now().Add(-metrics.PeakWindow)) {
-		snapshot.Sites = append(snapshot.Sites, metrics.Site{SiteStatus: *site.Status, PeakWriteLatency: site.Timeline.GetPeakWriteLatency()})
+		snapshot.Sites = append(snapshot.Sites,
+			metrics.Site{SiteStatus: *site.Status, PeakWriteLatency: site.Timeline.GetPeakWriteLatency()})
 	}
 	return snapshot
 }

@@ -81,7 +81,8 @@ func Run(ctx context.Context, config Config) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	api := &http.Server{
-		Handler: addVersionHeader(s.newHandler()), ReadTimeout: httpTimeout, WriteTimeout: httpTimeout, IdleTimeout: time.Minute,
+		Handler: addVersionHeader(s.newHandler()), ReadTimeout: httpTimeout, WriteTimeout: httpTimeout,
+		IdleTimeout: time.Minute,
 		ConnContext: storeConnection, ConnState: network.TrackHTTPState,
 	}
 	config.Exporter.SetSource(s.getMetricsSnapshot)

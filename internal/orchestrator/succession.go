@@ -25,7 +25,8 @@ func (s *server) runSuccession(ctx context.Context) {
 		}
 		if output.Successor != "" {
 			err := s.node.TransferLeadership(ctx, output.Successor)
-			s.config.Logger.Warn("offered the leadership to a replica that reaches more clusters", "successor", output.Successor, "error", err)
+			s.config.Logger.Warn("offered the leadership to a replica that reaches more clusters", "successor",
+				output.Successor, "error", err)
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -49,7 +50,9 @@ type topology struct {
 
 func startTopology(t *testing.T) *topology {
 	t.Helper()
-	p := startTopologyWithoutClients(t, testbed.Config{Binary: os.Args[0], SiteCount: 1, Groups: testGroups, Settings: plan.Settings{BakeTime: new(time.Millisecond)}})
+	p := startTopologyWithoutClients(t, testbed.Config{
+		Binary: os.Args[0], SiteCount: 1, Groups: testGroups, Settings: plan.Settings{BakeTime: new(time.Millisecond)},
+	})
 	for _, group := range testGroups {
 		p.startWriter(group)
 	}
@@ -58,13 +61,8 @@ func startTopology(t *testing.T) *topology {
 
 func startTopologyWithoutClients(t *testing.T, config testbed.Config) *topology {
 	t.Helper()
-	testsupport.SkipIfShort(t)
 	config.Directory = t.TempDir()
-	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { bed.Close() })
+	bed := testsite.Start(t, config)
 	monitor := testbed.StartMonitor(bed.Plan, nil)
 	defer monitor.Close()
 	if err := monitor.WaitUntilReady(t.Context()); err != nil {
@@ -80,7 +78,8 @@ func startTopologyWithoutClients(t *testing.T, config testbed.Config) *topology 
 func (p *topology) startWriter(group string) {
 	config, site := client.Config{Group: group}, p.Plan.Sites[p.siteIndex]
 	for _, cluster := range []plan.Cluster{site.Source, site.Target} {
-		config.Clusters = append(config.Clusters, client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints})
+		config.Clusters = append(config.Clusters,
+			client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints})
 	}
 	ctx, cancel := context.WithCancel(p.t.Context())
 	p.t.Cleanup(cancel)
@@ -127,7 +126,8 @@ func (p *topology) runSteps(steps ...string) {
 		p.waitUntil(func(context.Context) error {
 			ctx, cancel := context.WithTimeout(p.t.Context(), waitTimeout)
 			defer cancel()
-			_, err := p.api.RunStep(ctx, p.Plan.Sites[0].Name, core.Step{Action: core.Action(action), Group: group}, nil)
+			_, err := p.api.RunStep(ctx, p.Plan.Sites[0].Name, core.Step{Action: core.Action(action), Group: group},
+				nil)
 			if err != nil {
 				p.t.Log(err)
 			}
@@ -175,14 +175,16 @@ func (p *topology) checkWrites() {
 func (p *topology) expectCommand(commandLine string, exitCode int, fragments ...string) string {
 	p.t.Helper()
 	var stdout, stderr strings.Builder
-	command := exec.CommandContext(p.t.Context(), os.Args[0], append(strings.Fields(commandLine), "--plan", p.planPath)...)
+	command := exec.CommandContext(p.t.Context(), os.Args[0],
+		append(strings.Fields(commandLine), "--plan", p.planPath)...)
 	command.Stdout, command.Stderr = &stdout, &stderr
 	command.Env = append(os.Environ(), "GORACE=atexit_sleep_ms=0")
 	err := command.Run()
 	output := stdout.String() + stderr.String()
 	for _, fragment := range fragments {
 		if !strings.Contains(output, fragment) || command.ProcessState.ExitCode() != exitCode {
-			p.t.Fatalf("cutover %s: %v, expected exit code %d and %q in:\n%s", commandLine, err, exitCode, fragment, output)
+			p.t.Fatalf("cutover %s: %v, expected exit code %d and %q in:\n%s", commandLine, err, exitCode, fragment,
+				output)
 		}
 	}
 	return stdout.String()

@@ -20,7 +20,8 @@ func addVersionHeader(handler http.Handler) http.Handler {
 
 // checkReplicaVersion refuses the successful response of a replica that could not read the clusters' status.
 func checkReplicaVersion(address string, response *http.Response) error {
-	if err := version.CheckPeer("the orchestrator at "+address, getReplicaVersion(response), version.Oldest); err != nil {
+	if err := version.CheckPeer("the orchestrator at "+address, getReplicaVersion(response),
+		version.Oldest); err != nil {
 		return &rejectedError{message: err.Error()}
 	}
 	return nil
@@ -33,7 +34,8 @@ func describeOlderReplica(address string, response *http.Response) string {
 	if response.StatusCode != http.StatusBadRequest && !isUnknownPath || supported >= version.Current {
 		return ""
 	}
-	return fmt.Sprintf("; the orchestrator at %s supports only feature version %d; next: upgrade its replicas", address, supported)
+	return fmt.Sprintf("; the orchestrator at %s supports only feature version %d; next: upgrade its replicas", address,
+		supported)
 }
 
 // getReplicaVersion returns 0 for a response without the header.

@@ -21,9 +21,11 @@ func TestReplicaOfFirstReleaseGetsNoStep(t *testing.T) {
 		_, _ = io.WriteString(writer, `{"name": "o1", "leader": "o1", "is_leader": true, "term": 1}`)
 	}))
 	defer replica.Close()
-	client := orchestrator.NewClient(&plan.Plan{Orchestrators: []string{replica.Listener.Addr().String()}}, network.DialTCP)
+	client := orchestrator.NewClient(&plan.Plan{Orchestrators: []string{replica.Listener.Addr().String()}},
+		network.DialTCP)
 	defer client.Close()
-	if _, err := client.RunStep(t.Context(), "site-1", core.Step{}, nil); err == nil || !strings.Contains(err.Error(), "runs release v0.1.0") {
+	if _, err := client.RunStep(t.Context(), "site-1", core.Step{}, nil); err == nil ||
+		!strings.Contains(err.Error(), "runs release v0.1.0") {
 		t.Fatalf("error = %v, expected a refusal that names the release", err)
 	}
 }

@@ -28,7 +28,8 @@ func (p SitePlan) ListDifferences(next SitePlan) []string {
 	var differences []string
 	for _, path := range slices.Compact(paths) {
 		if before[path] != after[path] {
-			differences = append(differences, fmt.Sprintf("%s: %s -> %s", path, cmp.Or(before[path], "unset"), cmp.Or(after[path], "unset")))
+			differences = append(differences,
+				fmt.Sprintf("%s: %s -> %s", path, cmp.Or(before[path], "unset"), cmp.Or(after[path], "unset")))
 		}
 	}
 	return differences

@@ -131,7 +131,8 @@ func (v *validator) checkEtcdSite(path fieldPath, site Site) {
 	v.require(site.Source.Identity == "", path.appendKey("source").appendKey("identity"), misplacedIdentity)
 	v.require(isToV2 || site.Target.Identity == "", targetPath.appendKey("identity"), misplacedIdentity)
 	v.require(!isToV2 || !v.hasCerts || site.Target.Identity != "", targetPath,
-		"identity is required with certs; expected the directory of a gateway's identity, such as certs/gateway/%s/NAME",
+		"identity is required with certs; expected the directory of a gateway's identity, such as "+
+			"certs/gateway/%s/NAME",
 		site.Name)
 	tlsPath := path.appendKey("gateway_tls")
 	if !site.IsEtcd() {

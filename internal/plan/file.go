@@ -99,8 +99,10 @@ func describeDecodeError(err error) error {
 	var problems []error
 	for _, message := range typeError.Errors {
 		message = unknownFieldPattern.ReplaceAllString(message, `unknown field "$1"`)
-		message = invalidDurationPattern.ReplaceAllString(message, `"$1" is not a duration; expected a number with a unit, such as 0s, 500ms or 5m`)
-		message = invalidNumberPattern.ReplaceAllString(message, `"$1" is not a number; expected one such as 100 or 2.5, without quotes or a unit`)
+		message = invalidDurationPattern.ReplaceAllString(message,
+			`"$1" is not a duration; expected a number with a unit, such as 0s, 500ms or 5m`)
+		message = invalidNumberPattern.ReplaceAllString(message,
+			`"$1" is not a number; expected one such as 100 or 2.5, without quotes or a unit`)
 		problems = append(problems, errors.New(message))
 	}
 	return errors.Join(problems...)
@@ -131,19 +133,23 @@ func checkVersions(root *yaml.Node) error {
 // CheckIntegerSettings refuses a fraction or a leading 0 in the integer fields of the Settings at path below root.
 func CheckIntegerSettings(root *yaml.Node, path ...string) error {
 	path = slices.Clip(path)
-	return cmp.Or(checkInteger(root, append(path, "retention_bytes")...), checkInteger(root, append(path, "pace", "clients_per_second")...))
+	return cmp.Or(checkInteger(root, append(path, "retention_bytes")...),
+		checkInteger(root, append(path, "pace", "clients_per_second")...))
 }
 
 // checkInteger refuses what the YAML decoder would misread: it truncates a fraction, and takes a leading 0 for octal.
 func checkInteger(root *yaml.Node, path ...string) error {
 	var value float64
-	if node, found := resolveField(root, path...); found && node.Decode(&value) == nil && (value != math.Trunc(value) || octalPattern.MatchString(node.Value)) {
-		return fmt.Errorf("line %d: %s: expected a whole number without a leading 0, got %q", node.Line, fieldPath(path), node.Value)
+	if node, found := resolveField(root, path...); found && node.Decode(&value) == nil &&
+		(value != math.Trunc(value) || octalPattern.MatchString(node.Value)) {
+		return fmt.Errorf("line %d: %s: expected a whole number without a leading 0, got %q", node.Line,
+			fieldPath(path), node.Value)
 	}
 	return nil
 }
 
-// resolveField returns the node that the decoder reads for path, a list of mapping keys. It follows aliases and merge keys.
+// resolveField returns the node that the decoder reads for path, a list of mapping keys. It follows aliases and merge
+// keys.
 func resolveField(node *yaml.Node, path ...string) (*yaml.Node, bool) {
 	for _, key := range path {
 		var fields map[string]yaml.Node

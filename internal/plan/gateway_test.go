@@ -55,7 +55,8 @@ func TestFindEtcdGroupPrefersIdentityAndThenLongestPrefix(t *testing.T) {
 		{"", "fd00::1%eth0", "kubernetes"},
 		{"", "10.9.0.1", kv.GatewayGroup},
 	} {
-		if group := kv.FindEtcdGroup(site.EtcdGroups, test.identity, netip.MustParseAddr(test.address)); group != test.expected {
+		if group := kv.FindEtcdGroup(site.EtcdGroups, test.identity,
+			netip.MustParseAddr(test.address)); group != test.expected {
 			t.Errorf("group of %q at %s = %q, expected %q", test.identity, test.address, group, test.expected)
 		}
 	}
@@ -64,9 +65,11 @@ func TestFindEtcdGroupPrefersIdentityAndThenLongestPrefix(t *testing.T) {
 func TestInvalidGatewayFieldsNameTheirLine(t *testing.T) {
 	for _, test := range []struct{ old, replacement, expected string }{
 		{"name: gateway-1", "name: bridge-1", `line 9: sites.0.gateways.0.name: the name "bridge-1" is used twice`},
-		{"10.0.4.1:2379", "10.0.1.1:2379", "line 9: sites.0.gateways.0.address: the address 10.0.1.1:2379 is also used"},
+		{"10.0.4.1:2379", "10.0.1.1:2379",
+			"line 9: sites.0.gateways.0.address: the address 10.0.1.1:2379 is also used"},
 		{"10.8.0.0/16", "10.8.0.1", "line 11: sites.0.etcd_groups.0.networks.0: expected a prefix"},
-		{"10.8.0.0/16", "10.8.1.7/24", "line 12: sites.0.etcd_groups.1.networks.0: the network 10.8.1.0/24 is used twice"},
+		{"10.8.0.0/16", "10.8.1.7/24",
+			"line 12: sites.0.etcd_groups.1.networks.0: the network 10.8.1.0/24 is used twice"},
 		{", networks: [10.8.0.0/16]", "", "line 11: sites.0.etcd_groups.0: expected identities, networks or both"},
 		{"group: batch", "group: all", "line 11: sites.0.etcd_groups.0.group"},
 		{"networks: [10.8.0.0/16]", "identities: [apiserver]", `identities.0: the name "apiserver" is used twice`},

@@ -14,7 +14,8 @@ var hookTasks = []string{"seed", "move", "bake", "promote", "retire"}
 // Hook is an outside check that must pass for a task to start, or throughout a bake.
 type Hook struct {
 	Name string `yaml:"name" json:"name"`
-	// URL gets a POST, and passes with any status from 200 to 299. With Query it is the base URL of a Prometheus server.
+	// URL gets a POST, and passes with any status from 200 to 299. With Query it is the base URL of a Prometheus
+	// server.
 	URL string `yaml:"url" json:"url"`
 	// Query is PromQL. Like an alert rule, it fails while it returns a series.
 	Query string `yaml:"query,omitempty" json:"query,omitempty"`

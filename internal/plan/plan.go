@@ -85,7 +85,8 @@ func (p *Plan) GetSite(name string) (Site, error) {
 		names[index] = site.Name
 	}
 	if name == "" {
-		return Site{}, fmt.Errorf("the plan has %d sites; select one with --site: %s", len(names), strings.Join(names, ", "))
+		return Site{},
+			fmt.Errorf("the plan has %d sites; select one with --site: %s", len(names), strings.Join(names, ", "))
 	}
 	return Site{}, fmt.Errorf("the plan has no site %q; its sites are: %s", name, strings.Join(names, ", "))
 }
@@ -131,5 +132,6 @@ func (s Site) ListGroups() []string {
 // Equal reports whether c and other have the same name, version, addresses and TLS files.
 func (c Cluster) Equal(other Cluster) bool {
 	return c.Name == other.Name && c.Version == other.Version && slices.Equal(c.Endpoints, other.Endpoints) &&
-		slices.Equal(c.Peers, other.Peers) && c.TLS == other.TLS && c.PeerTLS == other.PeerTLS && c.Identity == other.Identity
+		slices.Equal(c.Peers, other.Peers) && c.TLS == other.TLS && c.PeerTLS == other.PeerTLS &&
+		c.Identity == other.Identity
 }

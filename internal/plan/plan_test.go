@@ -36,7 +36,8 @@ func TestParseAcceptsFilesAsEditorsSaveThem(t *testing.T) {
 			t.Fatalf("parse %q: %v", text, err)
 		}
 		site := parsed.Sites[0]
-		if site.Target.Version != codec.V2 || site.Groups[1] != "routing" || *parsed.Gates.MaxLag != 2*time.Second || *parsed.Pace.ClientsPerSecond != 4000 {
+		if site.Target.Version != codec.V2 || site.Groups[1] != "routing" || *parsed.Gates.MaxLag != 2*time.Second ||
+			*parsed.Pace.ClientsPerSecond != 4000 {
 			t.Errorf("parse %q: got %+v", text, parsed)
 		}
 	}
@@ -51,21 +52,28 @@ func TestParseErrorsNameTheLineAndCause(t *testing.T) {
 		{"version: v2", "version: v3", "line 7: target.version"},
 		{"      version: v2\n", "", "line 6: sites.0.target.version: expected v1, v2 or etcd"},
 		{"name: new", "name: old", `line 6: sites.0.target.name: the name "old" is used twice`},
-		{"127.0.0.1:7201", "127.0.0.1:7102", "line 9: sites.0.target.endpoints.0: the address 127.0.0.1:7102 is also used by sites.0.source.endpoints.1"},
+		{"127.0.0.1:7201", "127.0.0.1:7102",
+			"line 9: sites.0.target.endpoints.0: the address 127.0.0.1:7102 is also used by " +
+				"sites.0.source.endpoints.1"},
 		{"127.0.0.1:7201", "localhost", "line 9: sites.0.target.endpoints.0: expected host:port"},
 		{"127.0.0.1:7302", "127.0.0.1:70000", "line 11: sites.0.bridges.0.target_relay: expected host:port"},
 		{"routing]", "all]", `line 12: sites.0.groups.1: the name "all" is reserved`},
 		{"routing]", "billing]", "line 12: sites.0.groups.1: the name"},
 		{"[127.0.0.1:7000]", "[]", "line 1: orchestrators: at least one address"},
-		{"gates:", "pace: {unpaced: true, clients_per_second: 5}\ngates:", "line 13: pace.clients_per_second: it contradicts pace.unpaced"},
-		{"gates:", "pace: {clients_per_second: 0}\ngates:", "line 13: pace.clients_per_second: at 0 no client would move"},
+		{"gates:", "pace: {unpaced: true, clients_per_second: 5}\ngates:",
+			"line 13: pace.clients_per_second: it contradicts pace.unpaced"},
+		{"gates:", "pace: {clients_per_second: 0}\ngates:",
+			"line 13: pace.clients_per_second: at 0 no client would move"},
 		{"gates:", "retention_bytes: 0\ngates:", "line 13: retention_bytes: at 0"},
 		{"routing]", "!!binary /w==]", `line 12: sites.0.groups.1: group name "\xff" is not UTF-8`},
 		{"routing]", strings.Repeat("g", 129) + "]", "line 12: sites.0.groups.1: group name has 129 bytes"},
-		{"gates:", "retention_bytes: 2.5\ngates:", `line 13: retention_bytes: expected a whole number without a leading 0, got "2.5"`},
-		{"gates:", "pace: {clients_per_second: 0100}\ngates:", "line 13: pace.clients_per_second: expected a whole number"},
+		{"gates:", "retention_bytes: 2.5\ngates:",
+			`line 13: retention_bytes: expected a whole number without a leading 0, got "2.5"`},
+		{"gates:", "pace: {clients_per_second: 0100}\ngates:",
+			"line 13: pace.clients_per_second: expected a whole number"},
 		{"gates:", "<<: {retention_bytes: 100000000.5}\ngates:", "line 13: retention_bytes: expected a whole number"},
-		{"gates:", "pace: {<<: [{clients_per_second: 0100}]}\ngates:", "line 13: pace.clients_per_second: expected a whole number"},
+		{"gates:", "pace: {<<: [{clients_per_second: 0100}]}\ngates:",
+			"line 13: pace.clients_per_second: expected a whole number"},
 		{"max_lag: 2s", "max_error_rate: 2,5", `line 14: "2,5" is not a number`},
 		{"gates:", "format: 2\ngates:", "line 13: format: format 2 is not supported"},
 		{"gates:", "orchestrators: []\ngates:", `line 13: mapping key "orchestrators" already defined`},
@@ -81,7 +89,8 @@ func TestParseErrorsNameTheLineAndCause(t *testing.T) {
 }
 
 func TestZeroMeansZeroAndAnEmptyFieldItsDefault(t *testing.T) {
-	const settings = "  max_error_rate: 0\n  max_lease_expiry_rate: 0\n  rollback_after: 0s\nbake_time: 0s\npace: {fence_timeout: 0s, clients_per_second: }\n"
+	const settings = "  max_error_rate: 0\n  max_lease_expiry_rate: 0\n  rollback_after: 0s\nbake_time: 0s\n" +
+		"pace: {fence_timeout: 0s, clients_per_second: }\n"
 	parsed, err := Parse([]byte(strings.Replace(validPlan, "2s", "0s", 1) + settings))
 	if err != nil {
 		t.Fatal(err)
@@ -89,7 +98,8 @@ func TestZeroMeansZeroAndAnEmptyFieldItsDefault(t *testing.T) {
 	zero := new(time.Duration)
 	expected := Settings{
 		Gates: Gates{MaxLag: zero, MaxErrorRate: new(0.0), MaxLeaseExpiryRate: new(0.0), RollbackAfter: zero},
-		Pace:  Pace{ClientsPerSecond: new(4000), FenceTimeout: zero}, BakeTime: zero, RetentionBytes: new(int64(2 << 30)),
+		Pace:  Pace{ClientsPerSecond: new(4000), FenceTimeout: zero}, BakeTime: zero,
+		RetentionBytes: new(int64(2 << 30)),
 	}
 	if difference := cmp.Diff(expected, parsed.Settings); difference != "" {
 		t.Error(difference)
@@ -104,11 +114,14 @@ func TestListDifferences(t *testing.T) {
 		}
 		return SitePlan{Site: parsed.Sites[0], Settings: parsed.Settings}
 	}
-	edited := strings.NewReplacer("billing, routing", "routing, billing", "7302}", "7302, gateway: h:1}", "2s", "2000ms").Replace(validPlan)
+	edited := strings.NewReplacer("billing, routing", "routing, billing", "7302}", "7302, gateway: h:1}", "2s",
+		"2000ms").Replace(validPlan)
 	expected := []string{
-		"bake_time: 10m0s -> 5s", "bridges.0.gateway: unset -> h:1", `groups: ["billing" "routing"] -> ["routing" "billing"]`, "promote_first: unset -> true",
+		"bake_time: 10m0s -> 5s", "bridges.0.gateway: unset -> h:1",
+		`groups: ["billing" "routing"] -> ["routing" "billing"]`, "promote_first: unset -> true",
 	}
-	actual := parse(validPlan + "bake_time: 10m\n").ListDifferences(parse(edited + "promote_first: true\npace: {fence_timeout: 10s}\n"))
+	actual := parse(validPlan + "bake_time: 10m\n").ListDifferences(
+		parse(edited + "promote_first: true\npace: {fence_timeout: 10s}\n"))
 	if difference := cmp.Diff(expected, actual); difference != "" {
 		t.Error(difference)
 	}
@@ -150,7 +163,8 @@ func FuzzParseSaveLoad(f *testing.F) {
 }
 
 func TestKeyspacePinChangesNoRunningPlan(t *testing.T) {
-	parsed, err := Parse([]byte(strings.Replace(validPlan, "    groups:", "    keyspace: 18446744073709551615\n    groups:", 1)))
+	parsed, err := Parse(
+		[]byte(strings.Replace(validPlan, "    groups:", "    keyspace: 18446744073709551615\n    groups:", 1)))
 	if err != nil || parsed.Sites[0].Keyspace != 1<<64-1 {
 		t.Fatalf("got %+v and %v, expected the largest keyspace id", parsed, err)
 	}

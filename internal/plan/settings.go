@@ -5,11 +5,13 @@ import (
 	"time"
 )
 
-// DefaultRetentionBytes is the default of Settings.RetentionBytes. The orchestrator raises this value, and no other, with the write rate.
+// DefaultRetentionBytes is the default of Settings.RetentionBytes. The orchestrator raises this value, and no other,
+// with the write rate.
 const DefaultRetentionBytes = 2 << 30
 
 // Settings holds the optional fields of a plan. A nil field means its default, and 0 means 0.
-// The values are never modified in place. No field is nil after ApplyDefaults, but MaxClientLoss, and ClientsPerSecond if Unpaced.
+// The values are never modified in place. No field is nil after ApplyDefaults, but MaxClientLoss, and ClientsPerSecond
+// if Unpaced.
 type Settings struct {
 	Gates Gates `yaml:"gates,omitempty" json:"gates"`
 	Pace  Pace  `yaml:"pace,omitempty" json:"pace"`
@@ -40,7 +42,8 @@ type Gates struct {
 	MaxErrorRate *float64 `yaml:"max_error_rate,omitempty" json:"max_error_rate,omitempty"`
 	// MaxLeaseExpiryRate is the tolerated rise in lease expiries per second.
 	MaxLeaseExpiryRate *float64 `yaml:"max_lease_expiry_rate,omitempty" json:"max_lease_expiry_rate,omitempty"`
-	// MaxClientLoss is read with GetMaxClientLoss. Its default stays nil, because v0.2.0's orchestrator refuses the field.
+	// MaxClientLoss is read with GetMaxClientLoss. Its default stays nil, because v0.2.0's orchestrator refuses the
+	// field.
 	MaxClientLoss *float64 `yaml:"max_client_loss,omitempty" json:"max_client_loss,omitempty"`
 	// RollbackAfter is how long a move stays paused by a gate before its group is moved back.
 	RollbackAfter *time.Duration `yaml:"rollback_after,omitempty" json:"rollback_after_ns,omitempty"`

@@ -5,7 +5,9 @@ import "github.com/zorvanne/cutover/kv"
 // DescribeGateways returns ListAllGateways as a topology lists them.
 func (s Site) DescribeGateways() (servers []kv.Server) {
 	for index, gateway := range s.ListAllGateways() {
-		servers = append(servers, kv.Server{Name: gateway.Name, Address: gateway.Address, IsDedicated: index < len(s.Gateways)})
+		servers = append(servers, kv.Server{
+			Name: gateway.Name, Address: gateway.Address, IsDedicated: index < len(s.Gateways),
+		})
 	}
 	return servers
 }

@@ -94,8 +94,8 @@ func (v *validator) checkAddresses(path fieldPath, addresses []string) {
 
 func (v *validator) checkCluster(path fieldPath, cluster Cluster, names map[string]bool) {
 	v.checkName(path.appendKey("name"), string(cluster.Name), names)
-	v.require(slices.Contains([]codec.Format{codec.V1, codec.V2, codec.Etcd}, cluster.Version), path.appendKey("version"),
-		"expected v1, v2 or etcd")
+	v.require(slices.Contains([]codec.Format{codec.V1, codec.V2, codec.Etcd}, cluster.Version),
+		path.appendKey("version"), "expected v1, v2 or etcd")
 	v.checkAddresses(path.appendKey("endpoints"), cluster.Endpoints)
 	v.checkEtcdCluster(path, cluster)
 }
@@ -105,7 +105,8 @@ func (v *validator) checkSite(path fieldPath, site Site) {
 	if site.HasSource() {
 		v.checkCluster(path.appendKey("source"), site.Source, clusterNames)
 	} else {
-		v.require(site.Target.Version != codec.Etcd, path.appendKey("source"), "it is required with a target of version etcd")
+		v.require(site.Target.Version != codec.Etcd, path.appendKey("source"),
+			"it is required with a target of version etcd")
 		v.require(len(site.Bridges) == 0, path.appendKey("source"),
 			"it is required with bridges; after a retire omit both, and list the bridges' gateways under gateways")
 	}
@@ -133,20 +134,23 @@ func (v *validator) checkSite(path fieldPath, site Site) {
 	for index, group := range site.Groups {
 		groupPath := path.appendKey("groups").appendIndex(index)
 		v.checkGroupName(groupPath, group, groupNames)
-		v.require(group != kv.GatewayGroup || len(site.ListGateways()) > 0, groupPath, "the name %q is reserved for gateways, and the site has none", group)
+		v.require(group != kv.GatewayGroup || len(site.ListGateways()) > 0, groupPath,
+			"the name %q is reserved for gateways, and the site has none", group)
 	}
 }
 
 type number interface{ ~int | ~int64 | ~float64 }
 
 func checkNumber[T number](v *validator, value *T, path ...string) {
-	v.require(value == nil || *value >= 0 && float64(*value) < 1<<62, path, "expected a finite value that is not negative")
+	v.require(value == nil ||
+		*value >= 0 && float64(*value) < 1<<62, path, "expected a finite value that is not negative")
 }
 
 // Validate returns an error that names the first invalid field.
 func (s Settings) Validate() error {
 	var v validator
-	if v.checkSettings(s); v.first != nil {
+	v.checkSettings(s)
+	if v.first != nil {
 		return v.first
 	}
 	return nil
@@ -157,7 +161,8 @@ func (v *validator) checkSettings(s Settings) {
 	checkNumber(v, s.Gates.MaxErrorRate, "gates", "max_error_rate")
 	checkNumber(v, s.Gates.MaxLeaseExpiryRate, "gates", "max_lease_expiry_rate")
 	loss := s.Gates.GetMaxClientLoss()
-	v.require(loss >= 0 && loss <= 1, fieldPath{"gates", "max_client_loss"}, "expected a share from 0 to 1, got %g", loss)
+	v.require(loss >= 0 && loss <= 1, fieldPath{"gates", "max_client_loss"}, "expected a share from 0 to 1, got %g",
+		loss)
 	v.checkHooks(fieldPath{"hooks"}, s.Hooks)
 	checkNumber(v, s.Gates.RollbackAfter, "gates", "rollback_after")
 	checkNumber(v, s.Pace.ClientsPerSecond, "pace", "clients_per_second")
@@ -168,6 +173,7 @@ func (v *validator) checkSettings(s Settings) {
 		"at 0 the first write would break the link; expected a positive size, or omit the field")
 	if rate, path := s.Pace.ClientsPerSecond, (fieldPath{"pace", "clients_per_second"}); rate != nil {
 		v.require(!s.Pace.Unpaced || *rate == 0, path, "it contradicts pace.unpaced; remove one of them")
-		v.require(s.Pace.Unpaced || *rate > 0, path, "at 0 no client would move; expected at least 1, or omit the field")
+		v.require(s.Pace.Unpaced ||
+			*rate > 0, path, "at 0 no client would move; expected at least 1, or omit the field")
 	}
 }

@@ -14,7 +14,7 @@ const (
 	PreparationNone Preparation = iota
 	// PreparationPartial is a preparation, or the cleanup after a transition, that has not finished.
 	PreparationPartial
-	// PreparationSync means that writes wait for the standby, which holds every released write and renewal.
+	// PreparationSync means that writes wait for the standby, which holds every visible write and renewal.
 	PreparationSync
 	// PreparationHandover is PreparationSync in which a handover takes only a round trip.
 	PreparationHandover
@@ -49,6 +49,8 @@ type AdapterStatus struct {
 	Strays           StrayWrites `field:"3" json:"strays,omitzero"`
 	// HoldsCompactions is true while the primary keeps its history for a standby, even one that cannot follow.
 	HoldsCompactions bool `field:"5" json:"holds_compactions,omitempty"`
+	// IsFrozen is true if the cluster refuses every write, so that Strays is final once it is complete.
+	IsFrozen bool `field:"6" json:"is_frozen,omitempty"`
 	// GatewayProblem says why the gateways could not serve from this cluster, or is empty.
 	GatewayProblem string `field:"4" json:"gateway_problem,omitempty"`
 }

@@ -9,7 +9,7 @@ import (
 // BackupSource is the part of a node that writes backups.
 type BackupSource interface {
 	// ReadBackup returns the next block of a backup, which is a file in etcd's snapshot format.
-	// The backup holds every write that was acknowledged before its first call, and only released ones.
+	// The backup holds every write that was acknowledged before its first call, and only visible ones.
 	ReadBackup(ctx context.Context, request *ReadBackupRequest) (*BackupBlock, error)
 }
 

@@ -25,7 +25,8 @@ func GetMirrorStart(from, to *Status) (*ReadChangesRequest, error) {
 		}
 	}
 	if keyspace := to.Control.Link.Keyspace; keyspace != from.Control.Link.Keyspace {
-		return nil, fmt.Errorf("cluster %s holds keyspace %d, and cluster %s keyspace %d; check the plan's endpoints", from.Cluster, from.Control.Link.Keyspace, to.Cluster, keyspace)
+		return nil, fmt.Errorf("cluster %s holds keyspace %d, and cluster %s keyspace %d; check the plan's endpoints",
+			from.Cluster, from.Control.Link.Keyspace, to.Cluster, keyspace)
 	}
 	// A standby has acknowledged whatever it made itself, so its position is a valid start in either role.
 	return &ReadChangesRequest{SeedID: seedID, After: min(from.Position.Sequence, to.Position.Sequence)}, nil
@@ -34,7 +35,8 @@ func GetMirrorStart(from, to *Status) (*ReadChangesRequest, error) {
 // GetSeedStep returns the next command for the cluster that reported to, in the seed that from has opened, or nil.
 // It is BeginSeed, or CompleteSeed, which needs the image staged on a quorum first.
 func GetSeedStep(from, to *Status) *Command {
-	if !from.Control.IsPrimary(from.Cluster) || from.Control.Link.State != LinkSeeding || from.Control.Link.CheckMember(to.Cluster, to.Instance) != nil {
+	if !from.Control.IsPrimary(from.Cluster) || from.Control.Link.State != LinkSeeding ||
+		from.Control.Link.CheckMember(to.Cluster, to.Instance) != nil {
 		return nil
 	}
 	switch seed, link := from.GetSeedCommand(), &to.Control.Link; {
@@ -49,7 +51,8 @@ func GetSeedStep(from, to *Status) *Command {
 // CheckMember returns an error if the link names another instance of the cluster called name, such as its replacement.
 func (l *Link) CheckMember(name kv.ClusterName, instance InstanceID) error {
 	if expected := l.GetMember(name).Instance; expected.DiffersFrom(instance) {
-		return fmt.Errorf("this is instance %d of cluster %s, and seed %d is for instance %d", instance, name, l.SeedID, expected)
+		return fmt.Errorf("this is instance %d of cluster %s, and seed %d is for instance %d", instance, name, l.SeedID,
+			expected)
 	}
 	return nil
 }

@@ -59,25 +59,26 @@ type Change struct {
 	// RenewalIDs and SendClocks are those of the kv.RenewRequest whose IDs are Renewed.
 	RenewalIDs []kv.RequestID  `field:"14"`
 	SendClocks []time.Duration `field:"15"`
-	// Jump is the revision that the store skips to, without an event.
-	Jump kv.Revision `field:"16"`
+	// Bump is the revision that the store skips to, without an event.
+	Bump kv.Revision `field:"16"`
 	// Branch is the branch of the previous change. A standby applies only a change that continues its own.
 	Branch BranchID `field:"17"`
 	// NewBranch is set if this change is the first of a branch.
 	NewBranch *Branch `field:"18"`
 	// FeatureVersion, unless 0, is the new Control.FeatureVersion.
 	FeatureVersion version.Number `field:"23"`
-	// FirstUncertain is that of the Gap that Jump makes.
+	// FirstUncertain is that of the Gap that Bump makes.
 	FirstUncertain kv.Revision `field:"24"`
 	// LockDelayEnd, unless 0, is the new Control.LockDelayEnd.
 	LockDelayEnd LeaseTime `field:"48"`
 }
 
-// Gap is the revisions between From and To, both excluded, which a jump skipped. To has no event.
+// Gap is the revisions between From and To, both excluded, which a revision bump skipped. To has no event.
 type Gap struct {
 	From kv.Revision `field:"1"`
 	To   kv.Revision `field:"2"`
-	// FirstUncertain, unless 0, says that a lost history may have had other events in the revisions from it through From.
+	// FirstUncertain, unless 0, says that a lost history may have had other events in the revisions from it through
+	// From.
 	FirstUncertain kv.Revision `field:"3"`
 }
 
@@ -123,9 +124,10 @@ type Writer struct {
 // Chunk is one piece of a seed or checkpoint. A complete image is the base
 // chunks in key order, then the history chunks in revision order, then the rest.
 type Chunk struct {
-	// Base holds keys as they were at the image's history floor.
+	// Base holds keys as they were at the image's history lower bound.
 	Base []kv.KeyValue `field:"1"`
-	// History holds the events after the floor. If ContinuesRevision is set, it starts inside the previous chunk's last revision.
+	// History holds the events after the minimum revision. If ContinuesRevision is set, it starts inside the previous
+	// chunk's last revision.
 	History           []kv.Event `field:"2"`
 	ContinuesRevision bool       `field:"8"`
 	Leases            []Lease    `field:"3"`
@@ -142,12 +144,12 @@ type Header struct {
 	Control               Control     `field:"1"`
 	Position              Position    `field:"2"`
 	Digest                Digest      `field:"3"`
-	HistoryFloor          kv.Revision `field:"4"`
+	HistoryLowerBound     kv.Revision `field:"4"`
 	Compaction            kv.Revision `field:"5"`
 	LeaseClock            LeaseTime   `field:"6"`
 	WriterHorizon         kv.Revision `field:"7"`
 	WriterHorizonSequence Sequence    `field:"20"`
-	// Gaps holds, in order, the gaps that end after HistoryFloor.
+	// Gaps holds, in order, the gaps that end after HistoryLowerBound.
 	Gaps []Gap `field:"8"`
 	// NextGap is a ChangeBatch.NextGap that the cluster has not reached, or nil.
 	NextGap *Gap `field:"9"`

@@ -7,7 +7,7 @@ import (
 // Command changes a cluster's migration state. At most one field is set, apart from those that accompany another.
 type Command struct {
 	// Transition is a no-op if the cluster has already reached its epoch.
-	// A Promote is refused unless a fresh round trip shows the standby close behind.
+	// A Promote is refused unless a recent round trip shows the standby close behind.
 	Transition *Transition  `field:"1"`
 	Route      *RouteUpdate `field:"2"`
 	// OpenLink goes to the primary, in async mode. It pins a seed image and starts
@@ -39,12 +39,16 @@ type Command struct {
 	CloseLink SeedID          `field:"62"`
 	// DiscardedSeed accompanies an adapter's Discard, which is refused once the standby has been restored from another.
 	DiscardedSeed SeedID `field:"63"`
-	// MinRevision may accompany Resume or Transition. It is the lowest revision that the jump must reach, whatever the node's clock.
+	// Freeze sets Control.IsFrozen, and is refused unless the cluster has imported this keyspace, and has no link.
+	// An adapter takes it for the retired source.
+	Freeze kv.KeyspaceID `field:"57"`
+	// MinRevision may accompany Resume or Transition. It is the lowest revision that the revision bump must reach,
+	// whatever the node's clock.
 	MinRevision kv.Revision `field:"12"`
-	// Ballot may accompany any command. By itself it only yields a status that follows every earlier command.
-	Ballot Ballot `field:"10"`
-	// LastStep may accompany Ballot. A route update from before the cluster's Control.LastStep is refused.
-	LastStep StepStamp `field:"15"`
+	// Generation may accompany any command. By itself it only yields a status that follows every earlier command.
+	Generation Generation `field:"10"`
+	// LastStep may accompany Generation. A route update from before the cluster's Control.LastStep is refused.
+	LastStep StepSummary `field:"15"`
 }
 
 // FenceCommand stops a cluster from serving its copy. It is a no-op unless the cluster still has these values.
@@ -74,8 +78,9 @@ type SeedCommand struct {
 	Configuration Configuration `field:"1"`
 	// Link.State is ignored, and so is Link.Keyspace if the primary already has one.
 	Link Link `field:"2"`
-	// History is the primary's. BeginSeed is refused if it would erase a released change that History lacks.
+	// History is the primary's. BeginSeed is refused if it would erase a visible change that History lacks.
 	History History `field:"3"`
-	// IsRestore makes BeginSeed await the image of a restore, which only an empty cluster does. Only Link.SeedID is then set.
+	// IsRestore makes BeginSeed await the image of a restore, which only an empty cluster does. Only Link.SeedID is
+	// then set.
 	IsRestore bool `field:"35"`
 }

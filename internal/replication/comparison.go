@@ -79,7 +79,8 @@ func (h History) matchEnd(other History, continuation Branch) Match {
 	return MatchEqual
 }
 
-// limitToCertain lowers shared, a revision that the lineages of h and other have in common, to one that precedes any difference.
+// limitToCertain lowers shared, a revision that the lineages of h and other have in common, to one that precedes any
+// difference.
 func (h History) limitToCertain(other History, shared kv.Revision, continuation Branch) kv.Revision {
 	if continuation.ID != 0 {
 		shared = min(shared, continuation.Base.Revision)
@@ -93,19 +94,22 @@ func (h History) limitToCertain(other History, shared kv.Revision, continuation 
 	return shared
 }
 
-// GetCompareCommand returns the command that compares the copy in other with the cluster that reported s. It returns nil if
-// that is done, or if the copy does not end among the changes that this cluster held at a restart or a jump.
+// GetCompareCommand returns the command that compares the copy in other with the cluster that reported s. It returns
+// nil if that is done, or if the copy does not end among the changes that this cluster held at a restart or a revision
+// bump.
 func (s *Status) GetCompareCommand(other *Status) *CompareCommand {
 	copied := other.GetCopy().History
 	shared, continuation := copied.findFork(s.GetHistory())
-	isInside := shared.Sequence == copied.Position.Sequence && shared.Sequence < max(continuation.Base.Sequence, s.Control.Restart.Position.Sequence)
-	if !isInside || !s.Control.HoldsCopy() || !other.Control.HoldsCopy() || s.Control.Comparison.End == copied.getFingerprint() {
+	isInside := shared.Sequence == copied.Position.Sequence &&
+		shared.Sequence < max(continuation.Base.Sequence, s.Control.Restart.Position.Sequence)
+	if !isInside || !s.Control.HoldsCopy() || !other.Control.HoldsCopy() ||
+		s.Control.Comparison.End == copied.getFingerprint() {
 		return nil
 	}
 	return &CompareCommand{SeedID: other.Control.Link.SeedID, End: copied.getFingerprint()}
 }
 
-// IsTailRefutedBy reports whether s is of an unproven primary whose last changes were never committed before
+// IsTailRefutedBy reports whether s is of an unverified primary whose last changes were never committed before
 // its restart: the copy in other holds a different, committed change at one of their sequences.
 func (s *Status) IsTailRefutedBy(other *Status) bool {
 	own, copied := s.GetHistory(), other.GetCopy().History
@@ -114,12 +118,16 @@ func (s *Status) IsTailRefutedBy(other *Status) bool {
 	lacksEpoch := other.Control.Configuration.Epoch > s.Control.Configuration.Epoch
 	lacksVersion := other.Control.GetFeatureVersion() > max(s.Control.GetFeatureVersion(), version.Oldest)
 	isDifferent := lacksVersion || own.matchEnd(copied, continuation) == MatchDifferent
-	// Only a committed change is mirrored. One that the other cluster made itself may be the uncommitted tail of its own backup.
-	isEndMirrored := other.Control.Configuration.Primary != other.Cluster && other.Acknowledged.Sequence >= copied.Position.Sequence && !other.HasUnconfirmedChanges()
-	return s.Control.IsUnproven() && other.Control.HoldsCopy() && continuation.ID != 0 && continuation.Base == s.Control.Restart.Position &&
+	// Only a committed change is mirrored. One that the other cluster made itself may be the uncommitted tail of its
+	// own backup.
+	isEndMirrored := other.Control.Configuration.Primary != other.Cluster &&
+		other.Acknowledged.Sequence >= copied.Position.Sequence && !other.HasUnconfirmedChanges()
+	return s.Control.IsUnverified() && other.Control.HoldsCopy() && continuation.ID != 0 &&
+		continuation.Base == s.Control.Restart.Position &&
 		shared.Sequence == copied.Position.Sequence && (lacksEpoch || isDifferent && isEndMirrored)
 }
 
-// HasUnconfirmedChanges reports whether the cluster retains changes of its own that the other one has not acknowledged with a matching digest.
-// Acknowledged cannot tell: it is the position that the other cluster reports, with whatever contents.
+// HasUnconfirmedChanges reports whether the cluster retains changes of its own that the other one has not acknowledged
+// with a matching digest. Acknowledged cannot tell: it is the position that the other cluster reports, with whatever
+// contents.
 func (s *Status) HasUnconfirmedChanges() bool { return s.RetainedBytes > 0 }

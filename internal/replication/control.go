@@ -97,54 +97,61 @@ type Control struct {
 	Link          Link          `field:"3" json:"link"`
 	Routes        Routes        `field:"4" json:"routes"`
 	Lineage       Lineage       `field:"5" json:"lineage,omitempty"`
-	// Restart is set while the cluster is unproven.
+	// Restart is set while the cluster is unverified.
 	Restart Restart `field:"6" json:"restart,omitzero"`
-	// Ballot is the highest that a command has carried.
-	Ballot Ballot `field:"7" json:"ballot,omitempty"`
+	// Generation is the highest that a command has carried.
+	Generation Generation `field:"7" json:"ballot,omitempty"`
 	// FeatureVersion is 0 until the first upgrade; see GetFeatureVersion.
 	FeatureVersion version.Number `field:"8" json:"feature_version,omitempty"`
-	// LaterEpoch, unless 0, is an epoch after Configuration that the party which fenced the cluster has seen, such as its retire.
+	// LaterEpoch, unless 0, is an epoch after Configuration that the party which fenced the cluster has seen, such as
+	// its retire.
 	LaterEpoch Epoch `field:"15" json:"later_epoch,omitempty"`
 	// LastStep is the latest that a command has carried.
-	LastStep StepStamp `field:"16" json:"last_step,omitzero"`
+	LastStep StepSummary `field:"16" json:"last_step,omitzero"`
 	// Comparison is the result of the latest CompareCommand.
 	Comparison Comparison `field:"9" json:"comparison,omitzero"`
 	// Topology is that of the highest version that a command has carried.
 	Topology Topology `field:"40" json:"topology,omitzero"`
-	// LockDelayEnd, unless 0, is the reading of the lease clock until which a transaction may not put a key with a lease.
-	// A history has been lost, and the holder of a lock in it may not have noticed yet.
+	// LockDelayEnd, unless 0, is the reading of the lease clock until which a transaction may not put a key with a
+	// lease. A history has been lost, and the holder of a lock in it may not have noticed yet.
 	LockDelayEnd LeaseTime `field:"48" json:"lock_delay_end_ns,omitempty"`
 	// Restore describes the latest restore or import, or is zero.
 	Restore RestoreRecord `field:"35" json:"restore,omitzero"`
+	// IsFrozen makes a former standby of etcd refuse every write until its data is erased. It still answers reads.
+	IsFrozen bool `field:"57" json:"is_frozen,omitempty"`
 }
 
 // RestartID identifies one restart of a cluster's quorum. It is not 0.
 type RestartID uint64
 
 // Restart records that a cluster's quorum has restarted, from disks that may be old.
-// Until another party vouches for it the cluster is unproven: it serves, applies and confirms nothing.
+// Until another party verifies it the cluster is unverified: it serves, applies and confirms nothing.
 type Restart struct {
 	ID RestartID `field:"1" json:"id"`
-	// Position is the last one from before the restart. A primary follows it with a jump, which it does not release yet.
+	// Position is the last one from before the restart. A primary follows it with a revision bump, which it does not
+	// expose yet.
 	Position Position `field:"2" json:"position"`
-	// Branch is that of Position, if HasBranch, which is set from feature version 3 on. A restart loop can drop it from the Lineage.
+	// Branch is that of Position, if HasBranch, which is set from feature version 3 on. A restart loop can drop it from
+	// the Lineage.
 	Branch    BranchID `field:"3" json:"branch,omitempty"`
 	HasBranch bool     `field:"4" json:"has_branch,omitempty"`
 	// FirstUncertain, unless 0, is the first uncertain revision that a standby assigned before its handover.
 	// It is set from feature version 3 on, for the Gap of a later Takeover.
 	FirstUncertain kv.Revision `field:"5" json:"first_uncertain,omitempty"`
-	// Digest is that of Position, if HasDigest. Before feature version 4 a jump keeps the digest, and neither is set.
+	// Digest is that of Position, if HasDigest. Before feature version 4 a revision bump keeps the digest, and neither
+	// is set.
 	Digest    Digest `field:"48" json:"digest,omitempty"`
 	HasDigest bool   `field:"49" json:"has_digest,omitempty"`
 }
 
-// Ballot orders the lives of the orchestrator's log. A cluster refuses the commands
-// of an earlier life, whose decisions a restored log may have forgotten.
-type Ballot uint64
+// Generation is the orchestrator's fencing token, raised after its quorum restarts. A cluster refuses a command with
+// a lower one, because a restored log may have forgotten that decision.
+type Generation uint64
 
-// StepStamp is the clusters' copy of what the operator has ordered, which outlasts a loss of the orchestrator's log.
-type StepStamp struct {
-	// Serial increases with each adoption, each change of IsSyncPlanned, and each step that holds, resumes or undoes others.
+// StepSummary is the clusters' copy of what the operator has ordered, which outlasts a loss of the orchestrator's log.
+type StepSummary struct {
+	// Serial increases with each reconciliation, each change of IsSyncPlanned, and each step that holds, resumes or
+	// undoes others.
 	Serial   uint64 `field:"1" json:"serial"`
 	IsPaused bool   `field:"2" json:"is_paused,omitempty"`
 	// PausedAt, in Unix microseconds, is 0 without IsPaused. No step that the pausing log knows has a later time.
@@ -153,11 +160,11 @@ type StepStamp struct {
 	IsSyncPlanned bool `field:"4" json:"is_sync_planned,omitempty"`
 }
 
-// IsUnproven reports whether the cluster waits for another party to vouch for its disks.
-func (c *Control) IsUnproven() bool { return c.Restart.ID != 0 }
+// IsUnverified reports whether the cluster waits for another party to verify its disks.
+func (c *Control) IsUnverified() bool { return c.Restart.ID != 0 }
 
 // IsUsable reports whether the cluster may answer from its own data.
-func (c *Control) IsUsable() bool { return c.Phase == PhaseReady && !c.IsUnproven() }
+func (c *Control) IsUsable() bool { return c.Phase == PhaseReady && !c.IsUnverified() }
 
 // HoldsCopy reports whether the cluster has an intact history of the keyspace, usable or not.
 func (c *Control) HoldsCopy() bool { return c.Phase == PhaseReady || c.Phase == PhaseFenced }
@@ -169,16 +176,16 @@ func (c *Control) ClaimsAuthority(self kv.ClusterName) bool {
 
 // IsPrimary reports whether the cluster named self assigns revisions.
 func (c *Control) IsPrimary(self kv.ClusterName) bool {
-	return c.ClaimsAuthority(self) && !c.IsUnproven()
+	return c.ClaimsAuthority(self) && !c.IsUnverified()
 }
 
-// StandaloneResumeDelay is how long a restarted standalone primary stays unproven. Its disks may predate
+// StandaloneResumeDelay is how long a restarted standalone primary stays unverified. Its disks may predate
 // a migration, and in that time an orchestrator that knows better can fence it.
 const StandaloneResumeDelay = time.Second
 
-// CanResumeAlone reports whether the cluster named self is unproven and knows of no party that could vouch for it.
+// CanResumeAlone reports whether the cluster named self is unverified and knows of no party that could verify it.
 func (c *Control) CanResumeAlone(self kv.ClusterName) bool {
-	return c.IsUnproven() && c.ClaimsAuthority(self) && c.Configuration.Mode == ModeStandalone
+	return c.IsUnverified() && c.ClaimsAuthority(self) && c.Configuration.Mode == ModeStandalone
 }
 
 // NewFence returns the command that fences the cluster while it is still in this state.
@@ -191,10 +198,10 @@ func (c *Control) GetHistory(end Fingerprint) History {
 	return History{Lineage: c.Lineage, Position: end.Position, Digest: end.Digest, Comparison: c.Comparison}
 }
 
-// GetCopy describes the cluster, given its last change and the last position that it is known to have released.
-func (c *Control) GetCopy(end Fingerprint, released Position) Copy {
+// GetCopy describes the cluster, given its last change and the last position that it is known to have made visible.
+func (c *Control) GetCopy(end Fingerprint, visible Position) Copy {
 	history := c.GetHistory(end)
-	if c.IsUnproven() {
+	if c.IsUnverified() {
 		history.Position = c.Restart.Position
 		if c.Restart.HasDigest {
 			history.Digest = c.Restart.Digest
@@ -210,7 +217,7 @@ func (c *Control) GetCopy(end Fingerprint, released Position) Copy {
 			history.DroppedBranch = branchID
 		}
 	}
-	return Copy{History: history, Released: released}
+	return Copy{History: history, Visible: visible}
 }
 
 // GetFeatureVersion returns the version that the builds of both clusters and of the bridges all support. A field that a

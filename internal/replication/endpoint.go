@@ -75,13 +75,15 @@ type Confirmation struct {
 	Keyspace kv.KeyspaceID `field:"7"`
 	// Branch is the branch of Position.
 	Branch Branch `field:"8"`
-	// IsUnproven is true if the cluster vouches for nothing; see Restart.
-	IsUnproven bool `field:"9"`
+	// IsUnverified is true if the cluster verifies nothing; see Restart.
+	IsUnverified bool `field:"9"`
 	// MaxDatabaseBytes is the size of the largest database that the answering node can hold.
 	MaxDatabaseBytes int64 `field:"20"`
-	// IsBusy means that the node is advancing within a bulk write, and confirms nothing. Only Keyspace, Cluster and Instance are then set.
+	// IsBusy means that the node is advancing within a bulk write, and confirms nothing. Only Keyspace, Cluster and
+	// Instance are then set.
 	IsBusy bool `field:"21"`
-	// SupportedVersion is the lowest among the builds of the cluster's nodes and of the relaying bridge, or 0 while a node is down.
+	// SupportedVersion is the lowest among the builds of the cluster's nodes and of the relaying bridge, or 0 while a
+	// node is down.
 	SupportedVersion version.Number `field:"22"`
 	// Cluster and Instance name the cluster that answered.
 	Cluster  kv.ClusterName `field:"30"`

@@ -10,7 +10,9 @@ var (
 	modeNames       = []string{"standalone", "async", "sync"}
 	phaseNames      = []string{"empty", "seeding", "ready", "diverged", "fenced"}
 	linkStateNames  = []string{"none", "seeding", "following", "broken"}
-	transitionNames = []string{"none", "attach", "promote", "rollback", "forced rollback", "detach", "reattach", "retire", "takeover"}
+	transitionNames = []string{
+		"none", "attach", "promote", "rollback", "forced rollback", "detach", "reattach", "retire", "takeover",
+	}
 )
 
 func formatEnum[T ~uint8](value T, names []string) string {

@@ -24,7 +24,8 @@ func TestEnumsAreWordsInJSON(t *testing.T) {
 	if err := json.Unmarshal([]byte(expected), &decoded); err != nil || decoded != value {
 		t.Errorf("decoded %+v, expected %+v; error: %v", decoded, value, err)
 	}
-	if err := json.Unmarshal([]byte(`{"Mode":"fast"}`), &decoded); err == nil || !strings.Contains(err.Error(), `"async"`) {
+	if err := json.Unmarshal([]byte(`{"Mode":"fast"}`), &decoded); err == nil ||
+		!strings.Contains(err.Error(), `"async"`) {
 		t.Errorf("an unknown mode gave %v, expected an error that lists the modes", err)
 	}
 }

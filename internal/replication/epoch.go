@@ -19,7 +19,7 @@ const (
 	ModeStandalone Mode = iota
 	// ModeAsync acknowledges writes without waiting for the standby.
 	ModeAsync
-	// ModeSync releases nothing until the standby holds it.
+	// ModeSync exposes nothing until the standby holds it.
 	ModeSync
 )
 
@@ -52,8 +52,8 @@ const (
 	// Retire drops the standby for good: async or sync to standalone. Executed by
 	// the source, it cancels the migration.
 	Retire
-	// Takeover makes any copy the async or standalone primary. It may lack released
-	// changes, so its revision jumps, and no seed erases what only the other cluster holds.
+	// Takeover makes any copy the async or standalone primary. It may lack visible
+	// changes, so it bumps its revision, and no seed erases what only the other cluster holds.
 	Takeover
 )
 
@@ -64,10 +64,11 @@ type Transition struct {
 	// it is the sync epoch being ended, which a standby must have applied.
 	From Epoch         `field:"2" json:"from"`
 	To   Configuration `field:"3" json:"to"`
-	// Compared is the position at which the new primary held all of the other cluster's changes, if it was chosen for that.
+	// Compared is the position at which the new primary held all of the other cluster's changes, if it was chosen for
+	// that.
 	Compared Position `field:"4" json:"compared,omitzero"`
-	// LongestTTL is set on a Takeover that may lose released changes. It is the operator's bound on the TTL of any lease.
-	// From feature version 4 the cluster then revokes every lease, and delays locks by GetLockDelay.
+	// LongestTTL is set on a Takeover that may lose visible changes. It is the operator's bound on the TTL of any
+	// lease. From feature version 4 the cluster then revokes every lease, and delays locks by GetLockDelay.
 	LongestTTL time.Duration `field:"48" json:"longest_ttl_ns,omitempty"`
 }
 
@@ -107,7 +108,7 @@ func (c *Control) CheckTransition(self kv.ClusterName, transition Transition) er
 		return refuse("the new configuration must be (%s, async) or (%s, standalone)", self, self)
 	case isTakeover:
 		return nil
-	case c.IsUnproven():
+	case c.IsUnverified():
 		return refuse("the cluster has restarted, and its disks may be old")
 	}
 	if transition.Kind == ForcedRollback {
@@ -124,7 +125,9 @@ func (c *Control) CheckTransition(self kv.ClusterName, transition Transition) er
 	if rule.handsOver {
 		expectedPrimary = c.Link.GetPeer(self).Name
 	}
-	allowedFrom := map[Mode]bool{ModeStandalone: rule.fromStandalone, ModeAsync: rule.fromAsync, ModeSync: rule.fromSync}
+	allowedFrom := map[Mode]bool{
+		ModeStandalone: rule.fromStandalone, ModeAsync: rule.fromAsync, ModeSync: rule.fromSync,
+	}
 	switch {
 	case !known:
 		return refuse("unknown transition")

@@ -54,7 +54,8 @@ func TestOnlyTheListedTransitionsAreAllowed(t *testing.T) {
 			for to := range len(clusters) * len(allModes) {
 				candidate := edge{kind, clusters[from%2], allModes[from/2], clusters[to%2], allModes[to/2]}
 				control := newControl(candidate.fromPrimary, candidate.fromMode)
-				if err := control.CheckTransition("self", candidate.getTransition()); (err == nil) != candidate.isAllowed() {
+				if err := control.CheckTransition("self",
+					candidate.getTransition()); (err == nil) != candidate.isAllowed() {
 					t.Errorf("%+v returned %v", candidate, err)
 				}
 			}
@@ -69,14 +70,16 @@ func TestTransitionPreconditions(t *testing.T) {
 		modify    func(*Control, *Transition)
 		isRefused func(edge) bool
 	}{
-		"the cluster is seeding":      {func(c *Control, _ *Transition) { c.Phase = PhaseSeeding }, always},
-		"the cluster has diverged":    {func(c *Control, _ *Transition) { c.Phase = PhaseDiverged }, always},
-		"the cluster is fenced":       {func(c *Control, _ *Transition) { c.Phase = PhaseFenced }, always},
-		"the cluster is unproven":     {func(c *Control, _ *Transition) { c.Restart.ID = 1 }, always},
-		"the epoch does not rise":     {func(_ *Control, t *Transition) { t.To.Epoch = 5 }, always},
-		"the copy is in progress":     {func(c *Control, _ *Transition) { c.Link.State = LinkSeeding }, needsStandby},
-		"the link is broken":          {func(c *Control, _ *Transition) { c.Link.State = LinkBroken }, needsStandby},
-		"the sender saw an old epoch": {func(_ *Control, t *Transition) { t.From = 4 }, func(e edge) bool { return e.kind != ForcedRollback }},
+		"the cluster is seeding":   {func(c *Control, _ *Transition) { c.Phase = PhaseSeeding }, always},
+		"the cluster has diverged": {func(c *Control, _ *Transition) { c.Phase = PhaseDiverged }, always},
+		"the cluster is fenced":    {func(c *Control, _ *Transition) { c.Phase = PhaseFenced }, always},
+		"the cluster is unproven":  {func(c *Control, _ *Transition) { c.Restart.ID = 1 }, always},
+		"the epoch does not rise":  {func(_ *Control, t *Transition) { t.To.Epoch = 5 }, always},
+		"the copy is in progress":  {func(c *Control, _ *Transition) { c.Link.State = LinkSeeding }, needsStandby},
+		"the link is broken":       {func(c *Control, _ *Transition) { c.Link.State = LinkBroken }, needsStandby},
+		"the sender saw an old epoch": {func(_ *Control, t *Transition) {
+			t.From = 4
+		}, func(e edge) bool { return e.kind != ForcedRollback }},
 		"the cluster lacks the ended epoch": {
 			func(_ *Control, t *Transition) { t.From, t.To.Epoch = 7, 8 },
 			func(e edge) bool { return e.kind != ForcedRollback || e.fromPrimary == "peer" },
@@ -85,7 +88,8 @@ func TestTransitionPreconditions(t *testing.T) {
 		for _, allowed := range allowedEdges {
 			control, transition := newControl(allowed.fromPrimary, allowed.fromMode), allowed.getTransition()
 			test.modify(&control, &transition)
-			if err := control.CheckTransition("self", transition); errors.Is(err, kv.ErrRefused) != test.isRefused(allowed) {
+			if err := control.CheckTransition("self", transition); errors.Is(err,
+				kv.ErrRefused) != test.isRefused(allowed) {
 				t.Errorf("%s: %+v returned %v", name, allowed, err)
 			}
 		}

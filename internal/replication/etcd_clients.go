@@ -1,6 +1,7 @@
 package replication
 
-// EtcdLibrary identifies the library of a stock etcd client. A library without a constant has the first word of its user agent.
+// EtcdLibrary identifies the library of a stock etcd client. A library without a constant has the first word of its
+// user agent.
 type EtcdLibrary string
 
 // The libraries that use several endpoints, and reopen a stream that ends with Unavailable.

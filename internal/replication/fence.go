@@ -11,12 +11,14 @@ func (s *Status) IsOutdatedBy(other *Status) bool {
 	link := &other.Control.Link
 	// A backup of release v0.1.0 has no keyspace id, so it may not get the one that the site has now.
 	// Only the first member, the source, can have one. A target that no seed has reached may be given any keyspace.
-	isSource := len(link.Members) > 0 && link.Members[0].Name == s.Cluster && s.Instance != 0 && link.Members[0].Instance == s.Instance
+	isSource := len(link.Members) > 0 && link.Members[0].Name == s.Cluster && s.Instance != 0 &&
+		link.Members[0].Instance == s.Instance
 	isSameSite := s.Control.Link.Keyspace == link.Keyspace || isSource
 	return s.CanWriteAlone() && isSameSite && s.Control.Configuration.Epoch < other.Control.Configuration.Epoch
 }
 
-// GetFence returns the command that fences the cluster that reported to, if from shows that it is outdated, or else nil.
+// GetFence returns the command that fences the cluster that reported to, if from shows that it is outdated, or else
+// nil.
 func GetFence(from, to *Status) *Command {
 	if !to.IsOutdatedBy(from) {
 		return nil

@@ -28,10 +28,12 @@ func TestAnyLaterEpochFencesAnEarlierPrimary(t *testing.T) {
 	} {
 		link := replication.Link{Keyspace: 7, Members: []replication.Member{{Name: "old", Instance: 5}, {Name: "new"}}}
 		from := &status{Cluster: "new", Control: replication.Control{
-			Phase: replication.PhaseReady, Link: link, Configuration: replication.Configuration{Epoch: 3, Primary: "new", Mode: replication.ModeAsync},
+			Phase: replication.PhaseReady, Link: link,
+			Configuration: replication.Configuration{Epoch: 3, Primary: "new", Mode: replication.ModeAsync},
 		}}
 		to := &status{Cluster: "old", Instance: 5, Control: replication.Control{
-			Phase: replication.PhaseReady, Link: replication.Link{Keyspace: 7}, Configuration: replication.Configuration{Epoch: 1, Primary: "old"},
+			Phase: replication.PhaseReady, Link: replication.Link{Keyspace: 7},
+			Configuration: replication.Configuration{Epoch: 1, Primary: "old"},
 		}}
 		test.modify(from, to)
 		if fence := replication.GetFence(from, to); (fence != nil) != test.isFenced {
@@ -40,14 +42,16 @@ func TestAnyLaterEpochFencesAnEarlierPrimary(t *testing.T) {
 	}
 }
 
-// The source was instance 5 in its v0.1.0 backup, lost its disks, and was seeded as instance 6. See journal/bug-reseeded-source-not-fenced.md.
+// The source was instance 5 in its v0.1.0 backup, lost its disks, and was seeded as instance 6. See
+// journal/bugs/bug-reseeded-source-not-fenced.md.
 func TestKnownIssueBridgeMissesABackupOfAnEarlierInstance(t *testing.T) {
 	target := &replication.Status{Cluster: "new", Control: replication.Control{
 		Phase: replication.PhaseReady, Configuration: replication.Configuration{Epoch: 6, Primary: "new"},
 		Link: replication.Link{Keyspace: 7, Members: []replication.Member{{Name: "old", Instance: 6}, {Name: "new"}}},
 	}}
 	backup := &replication.Status{Cluster: "old", Instance: 5, Control: replication.Control{
-		Phase: replication.PhaseReady, Link: replication.Link{Keyspace: 8}, Configuration: replication.Configuration{Epoch: 1, Primary: "old"},
+		Phase: replication.PhaseReady, Link: replication.Link{Keyspace: 8},
+		Configuration: replication.Configuration{Epoch: 1, Primary: "old"},
 	}}
 	testsupport.ExpectFailure(t, "bug-reseeded-source-not-fenced", replication.GetFence(target, backup) == nil,
 		"a bridge does not fence the backup")

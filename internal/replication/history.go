@@ -25,9 +25,10 @@ type Branch struct {
 	Parent BranchID `field:"2" json:"parent"`
 	// Base is the position of the last change of Parent.
 	Base Position `field:"3" json:"base"`
-	// IsLossless is true if no change of another continuation of Base was released in sync mode.
+	// IsLossless is true if no change of another continuation of Base was visible in sync mode.
 	IsLossless bool `field:"4" json:"is_lossless,omitempty"`
-	// BaseDigest is the digest at Base, if HasBaseDigest. These two and FirstUncertain are set from feature version 3 on.
+	// BaseDigest is the digest at Base, if HasBaseDigest. These two and FirstUncertain are set from feature version 3
+	// on.
 	BaseDigest    Digest `field:"5" json:"base_digest,omitempty"`
 	HasBaseDigest bool   `field:"6" json:"has_base_digest,omitempty"`
 	// FirstUncertain is that of the Gap with which the branch begins.
@@ -113,7 +114,8 @@ func (h History) findFork(other History) (shared Position, continuation Branch) 
 	id, end := h.getBranchID(), h.Position
 	for index := len(h.Lineage) - 1; ; index-- {
 		if otherEnd, found := other.findEnd(id); found {
-			if continuation, _ = other.Lineage.findChild(id); otherEnd.Sequence > end.Sequence {
+			continuation, _ = other.Lineage.findChild(id)
+			if otherEnd.Sequence > end.Sequence {
 				return end, continuation
 			}
 			return otherEnd, continuation
@@ -142,29 +144,35 @@ func (h History) CanShareStream(branch Branch, position Position) bool {
 
 // Copy describes what erasing a cluster would discard.
 type Copy struct {
-	// History omits the jumps of an unproven cluster, which nobody has seen.
+	// History omits the revision bumps of an unverified cluster, which nobody has seen.
 	History History
-	// Released is the last position that is known to be released. Later ones were released only if the other cluster acknowledged them.
-	Released Position
+	// Visible is the last position that is known to be visible. Later ones were visible only if the other cluster
+	// acknowledged them.
+	Visible Position
 }
 
-// Loss is a range of released changes that only one copy holds.
+// Loss is a range of visible changes that only one copy holds.
 type Loss struct {
 	// After is the last revision that the primary is known to hold too.
 	After   kv.Revision `json:"after"`
 	Through Position    `json:"through"`
 }
 
-// GetRevisions returns the range of revisions in l. If its changes took none, as lease grants do not, both are the one that they follow.
+// GetRevisions returns the range of revisions in l. If its changes took none, as lease grants do not, both are the one
+// that they follow.
 func (l Loss) GetRevisions() (first, last kv.Revision) {
 	return min(l.After+1, l.Through.Revision), l.Through.Revision
 }
 
-// FindLoss returns the changes of c that clients may have seen and that primary is not known to hold, or false if there are none.
+// FindLoss returns the changes of c that clients may have seen and that primary is not known to hold, or false if there
+// are none.
 func (c Copy) FindLoss(primary History) (Loss, bool) {
 	loss, found := c.FindLossByLineage(primary)
-	if shared, continuation := c.History.findFork(primary); found || !continuation.IsLossless && primary.matchEnd(c.History, continuation) != MatchEqual {
-		return Loss{After: primary.limitToCertain(c.History, shared.Revision, continuation), Through: c.History.Position}, true
+	if shared, continuation := c.History.findFork(primary); found ||
+		!continuation.IsLossless && primary.matchEnd(c.History, continuation) != MatchEqual {
+		return Loss{
+			After: primary.limitToCertain(c.History, shared.Revision, continuation), Through: c.History.Position,
+		}, true
 	}
 	return loss, false
 }
@@ -173,7 +181,7 @@ func (c Copy) FindLoss(primary History) (Loss, bool) {
 func (c Copy) FindLossByLineage(primary History) (Loss, bool) {
 	shared, continuation := c.History.findFork(primary)
 	isContained := shared.Sequence >= c.History.Position.Sequence
-	if isContained || continuation.IsLossless && continuation.Base == shared && shared.Sequence >= c.Released.Sequence {
+	if isContained || continuation.IsLossless && continuation.Base == shared && shared.Sequence >= c.Visible.Sequence {
 		return Loss{}, false
 	}
 	return Loss{After: shared.Revision, Through: c.History.Position}, true

@@ -27,7 +27,9 @@ func drawCopies(t *rapid.T, stepCount int) []modelCopy {
 		next := copies[len(copies)-1]
 		if rapid.Bool().Draw(t, "restarts") {
 			next = rapid.SampledFrom(copies).Draw(t, "backup")
-			next.Lineage = next.Lineage.With(Branch{ID: BranchID(step), Parent: next.Lineage.GetCurrent().ID, Base: next.Position})
+			next.Lineage = next.Lineage.With(Branch{
+				ID: BranchID(step), Parent: next.Lineage.GetCurrent().ID, Base: next.Position,
+			})
 		}
 		next.changes = append(slices.Clip(next.changes), step)
 		next.Position.Sequence++
@@ -43,11 +45,13 @@ func TestLossIsExactlyWhatThePrimaryLacks(t *testing.T) {
 		for _, standby := range copies {
 			for _, primary := range copies {
 				sharedCount := standby.countShared(primary)
-				loss, found := Copy{History: standby.History, Released: standby.Position}.FindLoss(primary.History)
+				loss, found := Copy{History: standby.History, Visible: standby.Position}.FindLoss(primary.History)
 				if found != (sharedCount < len(standby.changes)) || found && int(loss.After) != sharedCount {
-					t.Fatalf("the loss of %v against %v is %+v (%t), expected %d shared changes", standby.changes, primary.changes, loss, found, sharedCount)
+					t.Fatalf("the loss of %v against %v is %+v (%t), expected %d shared changes", standby.changes,
+						primary.changes, loss, found, sharedCount)
 				}
-				if isPrefix := sharedCount == len(standby.changes); isPrefix && !standby.CanShareStream(primary.Lineage.GetCurrent(), primary.Position) {
+				if isPrefix := sharedCount == len(standby.changes); isPrefix &&
+					!standby.CanShareStream(primary.Lineage.GetCurrent(), primary.Position) {
 					t.Fatalf("%v cannot follow %v, although it is a prefix", standby.changes, primary.changes)
 				}
 			}
@@ -73,24 +77,29 @@ func TestOnlyACopyOnADroppedBranchCountsAsLost(t *testing.T) {
 	full, trimmed := histories[restartCount], histories[restartCount]
 	trimmed.Lineage = full.Lineage.TrimBefore(full.Position.Sequence)
 	if len(full.Lineage) != maxBranchCount || len(trimmed.Lineage) != recentBranchCount {
-		t.Fatalf("the lineages have %d and %d branches, expected %d and %d", len(full.Lineage), len(trimmed.Lineage), maxBranchCount, recentBranchCount)
+		t.Fatalf("the lineages have %d and %d branches, expected %d and %d", len(full.Lineage), len(trimmed.Lineage),
+			maxBranchCount, recentBranchCount)
 	}
 	for index, old := range histories {
 		isRecent, isOldest := index >= restartCount-recentBranchCount, index < maxBranchCount-recentBranchCount
-		_, isLostInFull := Copy{History: old, Released: old.Position}.FindLoss(full)
-		_, isLostInTrimmed := Copy{History: old, Released: old.Position}.FindLoss(trimmed)
+		_, isLostInFull := Copy{History: old, Visible: old.Position}.FindLoss(full)
+		_, isLostInTrimmed := Copy{History: old, Visible: old.Position}.FindLoss(trimmed)
 		if isLostInFull == (isRecent || isOldest) || isLostInTrimmed == isRecent {
-			t.Errorf("the copy on branch %d counts as lost: %t in the full lineage, and %t in the trimmed one", index, isLostInFull, isLostInTrimmed)
+			t.Errorf("the copy on branch %d counts as lost: %t in the full lineage, and %t in the trimmed one", index,
+				isLostInFull, isLostInTrimmed)
 		}
 	}
 }
 
-func TestUnprovenCopyOnADroppedBranchIsNoPrefixOfAnotherBranch(t *testing.T) {
+func TestUnverifiedCopyOnADroppedBranchIsNoPrefixOfAnotherBranch(t *testing.T) {
 	histories := listRestarts(2 * recentBranchCount)
-	proven, last := histories[1], histories[len(histories)-1]
-	control := Control{Lineage: last.Lineage.TrimBefore(last.Position.Sequence), Restart: Restart{ID: 1, Position: proven.Position}}
-	copied := control.GetCopy(last.getFingerprint(), proven.Position).History
+	verified, last := histories[1], histories[len(histories)-1]
+	control := Control{
+		Lineage: last.Lineage.TrimBefore(last.Position.Sequence), Restart: Restart{ID: 1, Position: verified.Position},
+	}
+	copied := control.GetCopy(last.getFingerprint(), verified.Position).History
 	if fork := (History{Position: Position{Sequence: 1000}}); fork.Contains(copied) || !last.Contains(copied) {
-		t.Errorf("%+v is a prefix of branch 0: %t, and of its own history: %t", copied, fork.Contains(copied), last.Contains(copied))
+		t.Errorf("%+v is a prefix of branch 0: %t, and of its own history: %t", copied, fork.Contains(copied),
+			last.Contains(copied))
 	}
 }

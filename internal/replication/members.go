@@ -12,7 +12,8 @@ import (
 const (
 	// EtcdReservedStart is the first key that a migration from unmodified etcd reserves.
 	EtcdReservedStart = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xffcutover/"
-	// EtcdEpochKey is a v2 target's only record of such a migration. The operator deletes it once no process has that plan.
+	// EtcdEpochKey is a v2 target's only record of such a migration. The operator deletes it once no process has that
+	// plan.
 	EtcdEpochKey = EtcdReservedStart + "epoch"
 )
 
@@ -44,7 +45,8 @@ type Membership struct {
 	Members []RaftMember `field:"1"`
 	// IsChanged is false while Members comes from the node's flags.
 	IsChanged bool `field:"2"`
-	// HasEtcdEpochKey is true if the cluster holds EtcdEpochKey. Only the reply to a MemberCommand without a Topology has it.
+	// HasEtcdEpochKey is true if the cluster holds EtcdEpochKey. Only the reply to a MemberCommand without a Topology
+	// has it.
 	HasEtcdEpochKey bool `field:"3"`
 }
 
@@ -79,9 +81,10 @@ type MemberCommand struct {
 func (c *Control) CheckVotersMayChange(cluster kv.ClusterName, membership Membership) error {
 	switch {
 	case membership.HasEtcdEpochKey:
-		return errors.New("it holds the reserved key of a migration from etcd, whose gateways and bridges learn of no new node; " +
-			"run cutover retire, stop the processes with that plan and delete the key (docs/etcd-to-v2.md), " +
-			"or start a replacement under the old name and addresses")
+		return errors.New(
+			"it holds the reserved key of a migration from etcd, whose gateways and bridges learn of no new node; " +
+				"run cutover retire, stop the processes with that plan and delete the key (docs/migrate-etcd.md), " +
+				"or start a replacement under the old name and addresses")
 	case c.Phase == PhaseEmpty:
 		return errors.New("it holds no keyspace; create it again with other --peers and empty data directories")
 	case c.Phase != PhaseReady || !c.ClaimsAuthority(cluster) || c.Configuration.Mode != ModeStandalone:

@@ -46,7 +46,8 @@ type RouteUpdate struct {
 	Admitted uint32 `field:"5"`
 	// Fence completes the move.
 	Fence bool `field:"6"`
-	// ReportedEpoch, unless 0, makes the update move nothing. It raises the route above this epoch, if Route.IsOutrankedBy it.
+	// ReportedEpoch, unless 0, makes the update move nothing. It raises the route above this epoch, if
+	// Route.IsOutrankedBy it.
 	ReportedEpoch kv.GroupEpoch `field:"7"`
 }
 
@@ -62,7 +63,7 @@ func (r Route) Advance(update RouteUpdate) Route {
 	switch {
 	case update.ReportedEpoch != 0:
 		if r.IsOutrankedBy(update.ReportedEpoch) && update.ReportedEpoch <= MaxReportedEpoch {
-			r.Epoch = update.ReportedEpoch + minGroupEpochJump
+			r.Epoch = update.ReportedEpoch + minGroupEpochBump
 		}
 		return r
 	case update.Destination == r.Home && r.MovingTo == "":
@@ -134,14 +135,16 @@ func (r Routes) With(route Route) Routes {
 	return r
 }
 
-// minGroupEpochJump is the margin above a reported epoch, and the length of a jump if the clock is behind or has not advanced.
-const minGroupEpochJump = 16
+// minGroupEpochBump is the margin above a reported epoch, and the length of a revision bump if the clock is behind or
+// has not advanced.
+const minGroupEpochBump = 16
 
-// Jump returns the same routes with group epochs that outrank those of a lost history, also one that has jumped itself.
-// revision is the end of the jump, a Unix time in microseconds. Its seconds fit below the cluster epoch in a group epoch.
-func (r Routes) Jump(revision kv.Revision) Routes {
+// Bump returns the same routes with group epochs that outrank those of a lost history, also one that has bumped its
+// revision itself. revision is the end of the revision bump, a Unix time in microseconds. Its seconds fit below the
+// cluster epoch in a group epoch.
+func (r Routes) Bump(revision kv.Revision) Routes {
 	raise := func(route *Route) {
-		route.Epoch = max(route.Epoch+minGroupEpochJump, route.Epoch>>32<<32+kv.GroupEpoch(uint32(revision/1_000_000)))
+		route.Epoch = max(route.Epoch+minGroupEpochBump, route.Epoch>>32<<32+kv.GroupEpoch(uint32(revision/1_000_000)))
 	}
 	raise(&r.Default)
 	r.Groups = slices.Clone(r.Groups)

@@ -18,7 +18,9 @@ func TestEveryNewAssignmentOutranksTheEarlierOnes(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"update": func(t *rapid.T) {
 				routes = routes.With(routes.Get(rapid.SampledFrom(groups).Draw(t, "group")).Advance(RouteUpdate{
-					Destination: clusters.Draw(t, "destination"), Admitted: rapid.Uint32Range(0, 2*FullAdmission).Draw(t, "admitted"), Fence: rapid.Bool().Draw(t, "fence"),
+					Destination: clusters.Draw(t, "destination"),
+					Admitted:    rapid.Uint32Range(0, 2*FullAdmission).Draw(t, "admitted"),
+					Fence:       rapid.Bool().Draw(t, "fence"),
 				}))
 			},
 			"retire": func(t *rapid.T) {
@@ -37,10 +39,14 @@ func TestEveryNewAssignmentOutranksTheEarlierOnes(t *testing.T) {
 			},
 			"lost assignment": func(t *rapid.T) {
 				route := routes.Get(rapid.SampledFrom(groups).Draw(t, "group"))
-				lost := kv.Assignment{Cluster: clusters.Draw(t, "cluster"), Epoch: route.Epoch + kv.GroupEpoch(rapid.Uint64Range(3, 1<<36).Draw(t, "distance"))}
+				lost := kv.Assignment{
+					Cluster: clusters.Draw(t, "cluster"),
+					Epoch:   route.Epoch + kv.GroupEpoch(rapid.Uint64Range(3, 1<<36).Draw(t, "distance")),
+				}
 				raised := route.Advance(RouteUpdate{ReportedEpoch: lost.Epoch})
 				routes, held[route.Group] = routes.With(raised), lost
-				if route.Epoch = raised.Epoch; raised != route {
+				route.Epoch = raised.Epoch
+				if raised != route {
 					t.Fatalf("raised route is %+v, expected %+v", raised, route)
 				}
 			},

@@ -41,11 +41,13 @@ type Status struct {
 	Term     uint64 `field:"6" json:"term"`
 	// Recovering is true until a restarted node has caught up and may vote.
 	Recovering bool `field:"7" json:"recovering"`
-	// MissingMembers names the silent nodes without which this one cannot join, because they may hold the only copy of a write.
+	// MissingMembers names the unresponsive nodes without which this one cannot join, because they may hold the only
+	// copy of a write.
 	MissingMembers []string `field:"33" json:"missing_members,omitempty"`
 	// NeedsRestore means that this node cannot join, because most data directories are copies, empty or corrupt.
 	NeedsRestore bool `field:"34" json:"needs_restore,omitempty"`
-	// IsLagging means that the node is catching up from more than a second behind its cluster, or that its network delays its data.
+	// IsLagging means that the node is catching up from more than a second behind its cluster, or that its network
+	// delays its data.
 	IsLagging bool `field:"59" json:"is_lagging,omitempty"`
 	// Serving is kv.Notice.Serving.
 	Serving bool `field:"8" json:"serving"`
@@ -53,8 +55,8 @@ type Status struct {
 	Control  Control  `field:"9" json:"control"`
 	Position Position `field:"10" json:"position"`
 	Digest   Digest   `field:"11" json:"digest"`
-	// Released is the last position that clients may see.
-	Released Position `field:"12" json:"released"`
+	// Visible is the last position that clients may see.
+	Visible Position `field:"12" json:"released"`
 	// Acknowledged is how far the other cluster is known to be.
 	Acknowledged Position    `field:"13" json:"acknowledged"`
 	Compaction   kv.Revision `field:"14" json:"compaction"`
@@ -62,10 +64,10 @@ type Status struct {
 	// PeerContactAge is the time since this node last got a Confirm from the other
 	// cluster through a bridge, or since the link was opened. Probes run every 100 ms.
 	PeerContactAge time.Duration `field:"15" json:"peer_contact_age_ns"`
-	// RelaySilence is the part of PeerContactAge in which no bridge has sent this node anything, not even the answer to a ping,
-	// or in which the bridges report the same of the other cluster.
-	// That takes one round trip, and a Confirm about five. A build of feature version 2 reports 0.
-	RelaySilence time.Duration `field:"32" json:"-"`
+	// RelayIdleTime is the part of PeerContactAge in which no bridge has sent this node anything, not even the answer
+	// to a ping, or in which the bridges report the same of the other cluster. That takes one round trip, and a Confirm
+	// about five. A build of feature version 2 reports 0.
+	RelayIdleTime time.Duration `field:"32" json:"-"`
 	// Lag is how long the oldest change that the standby lacks has been waiting, as
 	// far as this node knows. A primary and a standby both report it.
 	Lag time.Duration `field:"16" json:"lag_ns"`
@@ -74,7 +76,8 @@ type Status struct {
 	WriteLatency time.Duration `field:"17" json:"write_latency_ns"`
 	// Headroom sets the pace of background work.
 	Headroom headroom.Reading `field:"60" json:"headroom"`
-	// QueueDelay is the lowest GroupClients.QueueDelay of the groups in use: the wait of one that is within its fair share.
+	// QueueDelay is the lowest GroupClients.QueueDelay of the groups in use: the wait of one that is within its fair
+	// share.
 	QueueDelay time.Duration `field:"61" json:"queue_delay_ns"`
 	// LogWriteAge is for how long the node's log write in progress has lasted, or 0 if there is none.
 	LogWriteAge time.Duration `field:"58" json:"log_write_age_ns,omitempty"`
@@ -93,7 +96,8 @@ type Status struct {
 	FreeDiskBytes int64 `field:"22" json:"free_disk_bytes"`
 	// IsDiskFull means that the node's log or checkpoint is waiting for space.
 	IsDiskFull bool `field:"55" json:"is_disk_full"`
-	// DatabaseBytes is the size of the keys and their history since the compaction. From MaxDatabaseBytes on, puts and grants are refused.
+	// DatabaseBytes is the size of the keys and their history since the compaction. From MaxDatabaseBytes on, puts and
+	// grants are refused.
 	DatabaseBytes    int64 `field:"50" json:"database_bytes"`
 	MaxDatabaseBytes int64 `field:"51" json:"max_database_bytes"`
 	// MaxRetainedBytes is the lower of the link's limit on RetainedBytes and this node's, or 0 without a link.
@@ -149,8 +153,8 @@ type Status struct {
 type StatusRequest struct {
 	// EtcdMembers lists the gateways and source nodes whose names a bridge knows.
 	EtcdMembers []EtcdMember `field:"2"`
-	// PeerSilence is set by a bridge, to the positive time since any node of the other cluster last sent it anything.
-	PeerSilence time.Duration `field:"3"`
+	// PeerIdleTime is set by a bridge, to the positive time since any node of the other cluster last sent it anything.
+	PeerIdleTime time.Duration `field:"3"`
 	// ListsSessions asks for Status.Sessions.
 	ListsSessions bool `field:"20"`
 }
@@ -159,7 +163,8 @@ type StatusRequest struct {
 func GetHeadroom(statuses []*Status) headroom.Reading {
 	readings := make([]headroom.Reading, len(statuses))
 	for index, status := range statuses {
-		if readings[index] = status.Headroom; status.Headroom.Limit > 0 {
+		readings[index] = status.Headroom
+		if status.Headroom.Limit > 0 {
 			readings[index].Latency += status.QueueDelay
 		}
 	}
@@ -173,7 +178,7 @@ func (s *Status) GetHistory() History {
 
 // GetCopy describes what erasing the node's cluster would discard.
 func (s *Status) GetCopy() Copy {
-	return s.Control.GetCopy(Fingerprint{s.Position, s.Digest}, s.Released)
+	return s.Control.GetCopy(Fingerprint{s.Position, s.Digest}, s.Visible)
 }
 
 // GetSeedCommand returns the command that begins or completes the seed of the primary that reported s.

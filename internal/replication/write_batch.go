@@ -75,7 +75,8 @@ func countReturnedValues(op *kv.Op) int64 {
 		return max(counts[0], counts[1])
 	case op.Put != nil && op.Put.ReturnPrevious:
 		return 1
-	case op.Delete != nil && op.Delete.ReturnPrevious && op.Delete.Keys.IsSingleKey(), op.Range != nil && op.Range.Keys.IsSingleKey():
+	case op.Delete != nil && op.Delete.ReturnPrevious && op.Delete.Keys.IsSingleKey(), op.Range != nil &&
+		op.Range.Keys.IsSingleKey():
 		return 1
 	case op.Range != nil && op.Range.CountOnly:
 		return 0
@@ -98,7 +99,8 @@ func (b *WriteBatch) Validate() (usage BatchUsage, err error) {
 		}
 		if write.Group != b.Writes[0].Group || write.Timeout != 0 || !usage.TryAdd(write) {
 			return usage, kv.NewError(kv.CodeInvalidRequest,
-				"element %d of WriteBatch.Writes is not a write of group %q with an id and no timeout, or exceeds the batch's limits", index, b.Writes[0].Group)
+				"element %d of WriteBatch.Writes is not a write of group %q with an id and no timeout, or exceeds "+
+					"the batch's limits", index, b.Writes[0].Group)
 		}
 	}
 	return usage, nil

@@ -30,15 +30,18 @@ func TestWriteBatchIsBoundedInItsRequestAndItsReply(t *testing.T) {
 		"limited ranges":   {newTxn(kv.RangeRequest{Keys: kv.Prefix("key"), Limit: 5}), 4},
 		"counts":           {newTxn(kv.RangeRequest{Keys: kv.Prefix("key"), CountOnly: true}), 256},
 		"a whole range":    {newTxn(kv.RangeRequest{Keys: kv.Prefix("key")}), 0},
-		"deleted values":   {newWrite(kv.Op{Delete: &kv.DeleteRequest{Keys: kv.Prefix("key"), ReturnPrevious: true}}), 0},
-		"a read":           {newWrite(kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey("key")}}), 0},
-		"no id":            {&kv.Request{Op: newPut(0)}, 0},
-		"no operation":     {newWrite(kv.Op{}), 0},
+		"deleted values": {
+			newWrite(kv.Op{Delete: &kv.DeleteRequest{Keys: kv.Prefix("key"), ReturnPrevious: true}}), 0,
+		},
+		"a read":       {newWrite(kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey("key")}}), 0},
+		"no id":        {&kv.Request{Op: newPut(0)}, 0},
+		"no operation": {newWrite(kv.Op{}), 0},
 	} {
 		for _, count := range []int{test.maxCount, test.maxCount + 1} {
 			_, err := (&WriteBatch{Writes: slices.Repeat([]*kv.Request{test.write}, count)}).Validate()
 			if isValid := count > 0 && count <= test.maxCount; isValid && err != nil || !isValid && !isInvalid(err) {
-				t.Errorf("%s: a batch of %d has the error %v, and the most allowed are %d", name, count, err, test.maxCount)
+				t.Errorf("%s: a batch of %d has the error %v, and the most allowed are %d", name, count, err,
+					test.maxCount)
 			}
 		}
 	}

@@ -21,7 +21,9 @@ func BenchmarkApplyPuts(b *testing.B) {
 		return state.Command{Request: &kv.Request{
 			ID: kv.RequestID{Writer: kv.WriterID(writer + 1), Sequence: sequences[writer]}, Group: "group",
 			OldestPending: max(pendingCount, sequences[writer]) - pendingCount + 1,
-			Op:            kv.Op{Put: &kv.PutRequest{Key: fmt.Appendf(nil, "/state/%d/%d", index%10_000, index), Value: value}},
+			Op: kv.Op{
+				Put: &kv.PutRequest{Key: fmt.Appendf(nil, "/state/%d/%d", index%10_000, index), Value: value},
+			},
 		}}
 	}
 	for _, index := range rand.Perm(keyCount) {

@@ -21,21 +21,24 @@ const eventsPerPause = 256
 func (i *Image) WriteBackup(output io.Writer, metadata replication.BackupMetadata, pause func() error) error {
 	metadata.Header = i.Header
 	header := &metadata.Header
-	header.HistoryFloor = max(header.HistoryFloor, header.Compaction-1)
-	base, err := i.keys.ListVersions(header.HistoryFloor, pause)
+	header.HistoryLowerBound = max(header.HistoryLowerBound, header.Compaction-1)
+	base, err := i.keys.ListVersions(header.HistoryLowerBound, pause)
 	if err != nil {
 		return err
 	}
-	contents := snapshot.Contents{Revision: header.Position.Revision, Compaction: header.Compaction, Metadata: BackupFormat.Marshal(&metadata)}
+	contents := snapshot.Contents{
+		Revision: header.Position.Revision, Compaction: header.Compaction, Metadata: BackupFormat.Marshal(&metadata),
+	}
 	for _, stored := range i.listLeases() {
 		extension := BackupFormat.Marshal(&replication.Lease{Group: stored.Group, GrantID: stored.GrantID})
-		contents.Leases = append(contents.Leases, snapshot.Lease{ID: stored.ID, TTLSeconds: stored.TTLSeconds, Extension: extension})
+		contents.Leases = append(contents.Leases,
+			snapshot.Lease{ID: stored.ID, TTLSeconds: stored.TTLSeconds, Extension: extension})
 	}
 	contents.ScanEvents = func(visit func(*kv.Event) error) error {
 		if err := visitVersions(base, visit, pause); err != nil {
 			return err
 		}
-		return i.visitHistory(header.HistoryFloor, visit, pause)
+		return i.visitHistory(header.HistoryLowerBound, visit, pause)
 	}
 	return snapshot.Write(output, contents)
 }
@@ -55,9 +58,9 @@ func visitVersions(versions []mvcc.Version, visit func(*kv.Event) error, pause f
 	return nil
 }
 
-// visitHistory visits the events after floor.
-func (i *Image) visitHistory(floor kv.Revision, visit func(*kv.Event) error, pause func() error) error {
-	for cursor := (mvcc.HistoryCursor{Revision: floor}); cursor.Revision < i.Header.Position.Revision; {
+// visitHistory visits the events after lowerBound.
+func (i *Image) visitHistory(lowerBound kv.Revision, visit func(*kv.Event) error, pause func() error) error {
+	for cursor := (mvcc.HistoryCursor{Revision: lowerBound}); cursor.Revision < i.Header.Position.Revision; {
 		events, next, err := i.keys.ScanEvents(cursor, i.Header.Position.Revision, chunkBytes/4)
 		if err != nil {
 			return err
@@ -82,7 +85,8 @@ func (m *Machine) beginRestore(seedID replication.SeedID) *kv.Error {
 		return kv.NewError(kv.CodeRefused, "cluster %s is %s with keyspace %d; a restore needs an empty cluster",
 			m.name, m.control.Phase, m.control.Link.Keyspace)
 	case seedID < m.control.Link.SeedID || seedID == m.control.Link.SeedID && !m.control.IsRestoring():
-		return kv.NewError(kv.CodeRefused, "restore %d is obsolete: cluster %s is at %d", seedID, m.name, m.control.Link.SeedID)
+		return kv.NewError(kv.CodeRefused, "restore %d is obsolete: cluster %s is at %d", seedID, m.name,
+			m.control.Link.SeedID)
 	}
 	m.control.Phase, m.control.Link.SeedID = replication.PhaseSeeding, seedID
 	return nil

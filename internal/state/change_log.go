@@ -15,7 +15,8 @@ import (
 
 // Both are sums of getChangeSize. See journal/retained-changes.md.
 const (
-	// maxRecentBytes is what a current standby may lack without any change being packed: 0.1 s at 40,000 writes a second.
+	// maxRecentBytes is what a current standby may lack without any change being packed: 0.1 s at 40,000 writes a
+	// second.
 	maxRecentBytes = 4 << 20
 	// segmentBytes take the apply goroutine about 0.1 ms to pack.
 	segmentBytes = 256 << 10
@@ -49,7 +50,8 @@ type segmentEntry struct {
 }
 
 func (l *changeLog) add(change *replication.Change) {
-	if l.last = change.Position.Sequence; l.first == 0 {
+	l.last = change.Position.Sequence
+	if l.first == 0 {
 		l.first = l.last
 	}
 	size := int64(getChangeSize(change))
@@ -72,7 +74,9 @@ func (l *changeLog) packOldestRecent() {
 		bare.Position, bare.Digest, bare.Events = replication.Position{}, 0, nil
 		encoded = codec.V2.Append(encoded, &bare)
 		size := int64(getChangeSize(change))
-		entries = append(entries, segmentEntry{change.Position.Revision, change.Digest, size, uint32(len(encoded)), uint32(len(change.Events))})
+		entries = append(entries, segmentEntry{
+			change.Position.Revision, change.Digest, size, uint32(len(encoded)), uint32(len(change.Events)),
+		})
 		packedBytes, l.recentBytes = packedBytes+size, l.recentBytes-size
 	}
 	l.segments = append(l.segments, &changeSegment{first, slices.Clone(entries), slices.Clone(encoded)})
@@ -125,7 +129,9 @@ func (l *changeLog) findFingerprint(sequence replication.Sequence) (replication.
 	}
 	segment := l.segments[l.findSegment(sequence)]
 	entry := &segment.entries[sequence-segment.first]
-	return replication.Fingerprint{Position: replication.Position{Sequence: sequence, Revision: entry.revision}, Digest: entry.digest}, true
+	return replication.Fingerprint{
+		Position: replication.Position{Sequence: sequence, Revision: entry.revision}, Digest: entry.digest,
+	}, true
 }
 
 // decodeChange sets change to the one at index, without its events.
@@ -140,8 +146,11 @@ func (s *changeSegment) decodeChange(index int, change *replication.Change) {
 	change.Position, change.Digest = replication.Position{Sequence: sequence, Revision: entry.revision}, entry.digest
 }
 
-// readPage returns about maxBytes of the changes in (after, through]. The first len(eventCounts) of them lack that many events.
-func (l *changeLog) readPage(after, through replication.Sequence, maxBytes int) (page []replication.Change, eventCounts []uint32) {
+// readPage returns about maxBytes of the changes in (after, through]. The first len(eventCounts) of them lack that many
+// events.
+func (l *changeLog) readPage(
+	after, through replication.Sequence, maxBytes int,
+) (page []replication.Change, eventCounts []uint32) {
 	through = min(through, l.last)
 	if after >= through {
 		return nil, nil
@@ -196,7 +205,8 @@ func restoreEvents(keys *mvcc.Store, changes []replication.Change, eventCounts [
 	if first < 0 {
 		return nil
 	}
-	events, _, err := keys.ScanHistory(changes[first].Position.Revision-1, changes[len(changes)-1].Position.Revision, math.MaxInt)
+	events, _, err := keys.ScanHistory(changes[first].Position.Revision-1, changes[len(changes)-1].Position.Revision,
+		math.MaxInt)
 	if err != nil {
 		return fmt.Errorf("restore the events of change %d: %w", changes[first].Position.Sequence, err)
 	}
@@ -212,7 +222,8 @@ func restoreEvents(keys *mvcc.Store, changes []replication.Change, eventCounts [
 // them until the standby has acknowledged it. Replicas break the link by this value, so it must not change.
 func getChangeSize(change *replication.Change) int {
 	const changeOverheadBytes, renewalBytes = 128, 32
-	size := changeOverheadBytes + renewalBytes*len(change.Renewed) + getEventsSize(change.Events) + int(change.OmittedBytes)
+	size := changeOverheadBytes + renewalBytes*len(change.Renewed) + getEventsSize(change.Events) +
+		int(change.OmittedBytes)
 	if change.Operation != nil && change.OmittedBytes == 0 {
 		size += (&kv.Request{Op: *change.Operation}).GetSize()
 	}

@@ -26,7 +26,8 @@ func (s *testSite) newRandomCommand(random *rand.Rand) state.Command {
 		return s.newWrite(kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.Prefix(key + "1")}}})
 	case draw < 500:
 		return s.newWrite(kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{
-			{Put: &kv.PutRequest{Key: []byte("z")}}, {Put: &kv.PutRequest{Key: []byte("a")}}, {Range: &kv.RangeRequest{Keys: kv.SingleKey(key)}},
+			{Put: &kv.PutRequest{Key: []byte("z")}}, {Put: &kv.PutRequest{Key: []byte("a")}},
+			{Range: &kv.RangeRequest{Keys: kv.SingleKey(key)}},
 		}}}})
 	}
 	return s.newPut(key, strings.Repeat("v", random.IntN(1000)))
@@ -56,7 +57,8 @@ func TestLongBacklogIsMirroredAsEachChangeWasMade(t *testing.T) {
 		batch := readPage(s.target.getView().Position.Sequence, 1+random.IntN(1<<20))
 		for index := range batch.Changes {
 			change := &batch.Changes[index]
-			if expected, found := made[change.Position.Sequence]; found && !bytes.Equal(codec.V1.Marshal(change), expected) {
+			if expected, found := made[change.Position.Sequence]; found &&
+				!bytes.Equal(codec.V1.Marshal(change), expected) {
 				t.Fatalf("change %+v differs from the one that was made", change)
 			}
 		}
@@ -89,7 +91,9 @@ func TestRetainedPutTakesLittleMemoryBesideItsHistory(t *testing.T) {
 		s.source.requireApply(command)
 	}
 	heapBytes := getHeapBytes()
-	s.source.requireApply(state.Command{Acknowledge: &replication.Acknowledgement{SeedID: 2, Position: s.source.getView().Position}})
+	s.source.requireApply(state.Command{
+		Acknowledge: &replication.Acknowledgement{SeedID: 2, Position: s.source.getView().Position},
+	})
 	freedBytes := (heapBytes - getHeapBytes()) / putCount
 	runtime.KeepAlive(s)
 	t.Logf("a retained put takes %d bytes", freedBytes)

@@ -10,7 +10,8 @@ func (m *Machine) applyCompaction(revision kv.Revision) *kv.Error {
 	if err := m.checkPrimary(); err != nil {
 		return err
 	}
-	if revision = min(revision, getCompactionLimit(&m.control, &m.local, m.position)); revision > m.compaction {
+	revision = min(revision, getCompactionLimit(&m.control, &m.local, m.position))
+	if revision > m.compaction {
 		m.emit(&replication.Change{Compaction: revision})
 	}
 	return nil

@@ -21,9 +21,14 @@ const noEvents = 1
 const version3MaxScanCount = 10_000_000
 
 // executeOp runs the operation of request, and stores its effects or the operation itself in change.
-func (m *Machine) executeOp(command *Command, spaceErr error, change *replication.Change) (result kv.OpResult, err error) {
+func (m *Machine) executeOp(
+	command *Command, spaceErr error, change *replication.Change,
+) (result kv.OpResult, err error) {
 	op := &command.Request.Op
-	environment := mvcc.Environment{Compaction: m.compaction, HasLease: m.leases.Contains, PutRefusal: spaceErr, MaxReplyBytes: kv.MaxWriteReplyBytes}
+	environment := mvcc.Environment{
+		Compaction: m.compaction, HasLease: m.leases.Contains, PutRefusal: spaceErr,
+		MaxReplyBytes: kv.MaxWriteReplyBytes,
+	}
 	if command.isUnversioned {
 		// Release v0.1.0 refused no write for its size.
 		var omittedBytes int
@@ -89,13 +94,15 @@ func (m *Machine) hasOmittedEvents(change *replication.Change) bool {
 	return len(change.Events) == 0 && m.keys.GetRevision() != m.position.Revision
 }
 
-// recomputeEffects applies the key events that change omits. It returns change with its whole reply, or nil if the operation fails.
+// recomputeEffects applies the key events that change omits. It returns change with its whole reply, or nil if the
+// operation fails.
 func (m *Machine) recomputeEffects(change *replication.Change) *replication.Change {
 	if change.Operation == nil {
 		m.keys.DeleteLeaseKeys(change.Revoked, noEvents)
 		return change
 	}
-	result, _, err := m.keys.Execute(change.Operation, mvcc.Environment{Compaction: m.compaction, HasLease: m.leases.Contains, MaxEventBytes: noEvents})
+	result, _, err := m.keys.Execute(change.Operation,
+		mvcc.Environment{Compaction: m.compaction, HasLease: m.leases.Contains, MaxEventBytes: noEvents})
 	if err != nil {
 		return nil
 	}
@@ -117,7 +124,8 @@ func (m *Machine) condenseChange(change *replication.Change) *replication.Change
 		}
 		return change
 	}
-	// Only a change that release v0.1.0 made can be too large. It keeps its size, so that replay breaks the link where it broke then.
+	// Only a change that release v0.1.0 made can be too large. It keeps its size, so that replay breaks the link where
+	// it broke then.
 	if change.Reply != nil {
 		change.Reply = dedup.BoundReply(change.Reply)
 	}

@@ -10,10 +10,12 @@ import (
 
 func (m *Machine) applyControl(logged *Command) *kv.Error {
 	command := logged.Control
-	if command.Ballot != 0 && command.Ballot < m.control.Ballot {
-		return kv.NewError(kv.CodeRefused, "cluster %s has seen ballot %d, so a command of ballot %d is obsolete", m.name, m.control.Ballot, command.Ballot)
+	if command.Generation != 0 && command.Generation < m.control.Generation {
+		return kv.NewError(kv.CodeRefused,
+			"cluster %s has seen orchestrator generation %d, so a command of generation %d is obsolete", m.name,
+			m.control.Generation, command.Generation)
 	}
-	m.control.Ballot = max(m.control.Ballot, command.Ballot)
+	m.control.Generation = max(m.control.Generation, command.Generation)
 	if m.control.GetFeatureVersion() >= version.Version3 && command.LastStep.Serial > m.control.LastStep.Serial {
 		m.control.LastStep = command.LastStep
 	}
@@ -21,7 +23,8 @@ func (m *Machine) applyControl(logged *Command) *kv.Error {
 	case command.Transition != nil:
 		return m.applyTransition(logged)
 	case command.Route != nil && command.LastStep.Serial != 0 && command.LastStep.Serial < m.control.LastStep.Serial:
-		return kv.NewError(kv.CodeRefused, "cluster %s has seen step %d, so a route update of step %d is obsolete", m.name, m.control.LastStep.Serial, command.LastStep.Serial)
+		return kv.NewError(kv.CodeRefused, "cluster %s has seen step %d, so a route update of step %d is obsolete",
+			m.name, m.control.LastStep.Serial, command.LastStep.Serial)
 	case command.Route != nil:
 		return m.applyRouteUpdate(*command.Route)
 	case command.OpenLink != nil:
@@ -33,19 +36,21 @@ func (m *Machine) applyControl(logged *Command) *kv.Error {
 	case command.CompleteSeed != nil:
 		return checkLink(m.name, &m.control, command.CompleteSeed.Link.SeedID)
 	case command.Resume != 0:
-		m.repeatShortJump(logged)
+		m.repeatShortBump(logged)
 		m.resume(command.Resume)
 	case command.Compare != nil:
 		m.compareCopy(command.Compare)
 	case command.Fence != nil:
 		m.fence(command.Fence)
+	case command.Freeze != 0 && m.control.GetFeatureVersion() >= version.Version4:
+		return m.freeze(command.Freeze)
 	case command.Discard != nil:
 		return m.discard(*command.Discard)
 	case command.Topology != nil && m.control.GetFeatureVersion() >= version.Version4:
 		if command.Topology.Version > m.control.Topology.Version {
 			m.control.Topology = *command.Topology
 		}
-	case command.Ballot == 0:
+	case command.Generation == 0:
 		return kv.NewError(kv.CodeInvalidRequest, "replication command has no known field set")
 	}
 	return nil
@@ -63,27 +68,40 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 	if isTakeover {
 		m.upgradeWithoutStandby(logged.Upgrade)
 	}
-	isSyncStandby := m.control.IsUsable() && m.control.Configuration.Mode == replication.ModeSync && !m.control.IsPrimary(m.name)
+	isSyncStandby := m.control.IsUsable() && m.control.Configuration.Mode == replication.ModeSync &&
+		!m.control.IsPrimary(m.name)
 	isLossless := isSyncStandby || transition.Compared == m.getCopy().History.Position
 	if transition.Kind == replication.Detach && transition.Compared != (replication.Position{}) {
 		// The source has restarted. It may have lost a forced rollback that the orchestrator has forgotten too.
-		m.jumpRevision(m.getJumpTime(logged), false, 0)
+		m.bumpRevision(m.getBumpTime(logged), false, 0)
 	}
 	if isTakeover || !m.control.IsPrimary(m.name) {
-		// The other cluster may hold changes that this one will number differently, so it is cut off until it is seeded again.
+		// The other cluster may hold changes that this one will number differently, so it is cut off until it is seeded
+		// again.
 		m.breakLink()
 		firstUncertain := cmp.Or(m.local.FirstUncertain, m.control.Restart.FirstUncertain)
 		m.control.Phase, m.control.Restart, m.control.LaterEpoch = replication.PhaseReady, replication.Restart{}, 0
 		m.control.Routes = m.control.Routes.Reset(m.name, transition.To.Epoch)
 		if !logged.isUnversioned {
-			// The other cluster's unreleased revisions are skipped too, since a later Takeover there would release them.
-			m.jumpRevision(m.getJumpTime(logged), isLossless, firstUncertain)
+			// The other cluster's invisible revisions are skipped too, since a later Takeover there would expose them.
+			m.bumpRevision(m.getBumpTime(logged), isLossless, firstUncertain)
 		}
 	}
 	if isTakeover && transition.LongestTTL > 0 && m.control.GetFeatureVersion() >= version.Version4 {
 		m.endLeasesOfLostHistory(transition.LongestTTL)
 	}
 	m.emit(&replication.Change{Configuration: &transition.To})
+	return nil
+}
+
+func (m *Machine) freeze(keyspace kv.KeyspaceID) *kv.Error {
+	link := &m.control.Link
+	if link.Keyspace != keyspace || link.State != replication.LinkNone || !m.control.Restore.IsImport {
+		return kv.NewError(kv.CodeRefused,
+			"cluster %s holds keyspace %d with link %s, expected the import of keyspace "+
+				"%d without a link", m.name, link.Keyspace, link.State, keyspace)
+	}
+	m.control.IsFrozen = true
 	return nil
 }
 
@@ -103,7 +121,7 @@ func (m *Machine) enterEpoch(next replication.Configuration, position replicatio
 	}
 	// A cluster that hands authority back stays gated until the other one confirms.
 	if next.Primary == m.name {
-		m.local.Gated, m.local.GateFloor = next.Mode == replication.ModeSync, position
+		m.local.NeedsAcknowledgement, m.local.SyncLowerBound = next.Mode == replication.ModeSync, position
 	}
 }
 
@@ -118,10 +136,13 @@ func (m *Machine) applyRouteUpdate(update replication.RouteUpdate) *kv.Error {
 	case next == route:
 		return nil
 	case update.ClusterEpoch != m.control.Configuration.Epoch || update.GroupEpoch != route.Epoch:
-		return kv.NewError(kv.CodeRefused, "route update for group %q expects epoch %d and group epoch %d, but they are %d and %d",
+		return kv.NewError(kv.CodeRefused,
+			"route update for group %q expects epoch %d and group epoch %d, but they are %d and %d",
 			update.Group, update.ClusterEpoch, update.GroupEpoch, m.control.Configuration.Epoch, route.Epoch)
-	case update.ReportedEpoch == 0 && update.Destination != m.name && (link.State != replication.LinkFollowing || link.GetPeer(m.name).Name != update.Destination):
-		return kv.NewError(kv.CodeRefused, "group %q cannot move to %q: that is not a following standby (the link is %s)",
+	case update.ReportedEpoch == 0 && update.Destination != m.name &&
+		(link.State != replication.LinkFollowing || link.GetPeer(m.name).Name != update.Destination):
+		return kv.NewError(kv.CodeRefused,
+			"group %q cannot move to %q: that is not a following standby (the link is %s)",
 			update.Group, update.Destination, link.State)
 	}
 	m.emit(&replication.Change{Route: &next})
@@ -140,11 +161,15 @@ func (m *Machine) openLink(command *replication.SeedCommand) *kv.Error {
 		link.Keyspace = m.control.Link.Keyspace
 	}
 	if configuration != command.Configuration || configuration.Mode != replication.ModeAsync {
-		return kv.NewError(kv.CodeRefused, "seed %d needs async mode at epoch %d, but cluster %s is in %s mode at epoch %d",
+		return kv.NewError(kv.CodeRefused,
+			"seed %d needs async mode at epoch %d, but cluster %s is in %s mode at epoch %d",
 			link.SeedID, command.Configuration.Epoch, m.name, configuration.Mode, configuration.Epoch)
 	}
-	if len(link.Members) != 2 || link.GetMember(m.name).Name == "" || link.GetPeer(m.name).Name == "" || link.Keyspace == 0 || link.RetentionBytes <= 0 {
-		return kv.NewError(kv.CodeInvalidRequest, "seed %d needs a keyspace id, a positive retention limit and two members, one of them %s", link.SeedID, m.name)
+	if len(link.Members) != 2 || link.GetMember(m.name).Name == "" || link.GetPeer(m.name).Name == "" ||
+		link.Keyspace == 0 || link.RetentionBytes <= 0 {
+		return kv.NewError(kv.CodeInvalidRequest,
+			"seed %d needs a keyspace id, a positive retention limit and two members, one of them %s", link.SeedID,
+			m.name)
 	}
 	m.closeLink(replication.LinkSeeding)
 	link.State = replication.LinkSeeding
@@ -169,17 +194,21 @@ func (m *Machine) beginSeed(command *replication.SeedCommand, isUnversioned bool
 	switch {
 	case command.Configuration.Primary == m.name || link.GetMember(m.name).Name == "":
 		return kv.NewError(kv.CodeRefused, "cluster %s is not the standby of seed %d", m.name, link.SeedID)
-	case !m.control.IsVacant() && (m.control.Link.Keyspace != link.Keyspace || own.Mode == replication.ModeStandalone && !isFenced):
-		return kv.NewError(kv.CodeRefused, "cluster %s holds data that does not come from this migration; seeding would erase it", m.name)
+	case !m.control.IsVacant() &&
+		(m.control.Link.Keyspace != link.Keyspace || own.Mode == replication.ModeStandalone && !isFenced):
+		return kv.NewError(kv.CodeRefused,
+			"cluster %s holds data that does not come from this migration; seeding would erase it", m.name)
 	case link.SeedID <= m.control.Link.SeedID:
 		return nil
-	case !isEpochVoid && (own.Epoch > command.Configuration.Epoch || own.Epoch == command.Configuration.Epoch && own.Primary == m.name):
+	case !isEpochVoid &&
+		(own.Epoch > command.Configuration.Epoch || own.Epoch == command.Configuration.Epoch && own.Primary == m.name):
 		return kv.NewError(kv.CodeRefused, "seed %d comes from epoch %d, but cluster %s is at epoch %d with primary %s",
 			link.SeedID, command.Configuration.Epoch, m.name, own.Epoch, own.Primary)
 	}
 	if loss, found := m.findLoss(command.History); found && !isUnversioned {
 		first, last := loss.GetRevisions()
-		return kv.NewError(kv.CodeRefused, "seed %d would erase revisions %d to %d, which only cluster %s holds", link.SeedID, first, last, m.name)
+		return kv.NewError(kv.CodeRefused, "seed %d would erase revisions %d to %d, which only cluster %s holds",
+			link.SeedID, first, last, m.name)
 	}
 	m.erase()
 	link.State = replication.LinkSeeding

@@ -20,12 +20,16 @@ func TestLateRenewalsDeferOnlyTheirGroupOnBothClusters(t *testing.T) {
 	const stalledID, crashedID = 4, 5
 	s := newTestSite(t)
 	for index, group := range []string{"late", "late", "late", "late", "other"} {
-		s.source.requireApply(s.newWrite(kv.Request{Group: group, Grant: &kv.GrantRequest{ID: kv.LeaseID(index + 1), TTLSeconds: 2}}))
+		s.source.requireApply(s.newWrite(kv.Request{
+			Group: group, Grant: &kv.GrantRequest{ID: kv.LeaseID(index + 1), TTLSeconds: 2},
+		}))
 	}
 	s.promote()
 	s.target.restart()
 	s.target.advanceLeaseClock(2 * time.Second)
-	s.target.requireApply(state.Command{Request: &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{1, 2, 3}, SendClocks: []time.Duration{1, 1, 1}}}})
+	s.target.requireApply(state.Command{
+		Request: &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{1, 2, 3}, SendClocks: []time.Duration{1, 1, 1}}},
+	})
 
 	s.target.advanceLeaseClock(3 * lease.MaxTick)
 	s.target.mirrorTo(s.source)

@@ -38,7 +38,8 @@ func requireEqual[T comparable](t *testing.T, name string, actual, expected T) {
 func requireCode(t *testing.T, result state.Result, expected kv.Code) {
 	t.Helper()
 	if result.Error == nil || result.Error.Code != expected {
-		t.Fatalf("result has response %+v and error %v, expected error code %d", result.Response, result.Error, expected)
+		t.Fatalf("result has response %+v and error %v, expected error code %d", result.Response, result.Error,
+			expected)
 	}
 }
 
@@ -58,7 +59,9 @@ func (c *testCluster) requireApply(command state.Command) state.Result {
 }
 
 func (c *testCluster) getNextTick() state.Command {
-	return state.Command{Tick: &lease.Tick{From: c.getView().LeaseClock, Elapsed: lease.MaxTick, Deferral: c.getView().LeaseDeferral}}
+	return state.Command{
+		Tick: &lease.Tick{From: c.getView().LeaseClock, Elapsed: lease.MaxTick, Deferral: c.getView().LeaseDeferral},
+	}
 }
 
 func (c *testCluster) advanceLeaseClock(duration time.Duration) {
@@ -106,15 +109,18 @@ func (c *testCluster) mirrorTo(other *testCluster) {
 
 func (s *testSite) newSeedCommand(seedID replication.SeedID) *replication.SeedCommand {
 	v := s.source.getView()
-	return &replication.SeedCommand{Configuration: v.Control.Configuration, History: replication.History{Lineage: v.Control.Lineage, Position: v.Position}, Link: replication.Link{
-		SeedID: seedID, Keyspace: 7, RetentionBytes: 64 << 10, Members: []replication.Member{{Name: "source"}, {Name: "target"}},
-	}}
+	return &replication.SeedCommand{Configuration: v.Control.Configuration,
+		History: replication.History{Lineage: v.Control.Lineage, Position: v.Position}, Link: replication.Link{
+			SeedID: seedID, Keyspace: 7, RetentionBytes: 64 << 10,
+			Members: []replication.Member{{Name: "source"}, {Name: "target"}},
+		}}
 }
 
 func newTestSite(t *testing.T) *testSite {
 	s := &testSite{
 		t: t, epoch: 1,
-		source: &testCluster{Machine: state.NewPrimary("source"), t: t, name: "source"}, target: &testCluster{t: t, name: "target"},
+		source: &testCluster{Machine: state.NewPrimary("source"), t: t, name: "source"},
+		target: &testCluster{t: t, name: "target"},
 	}
 	s.transition(s.source, replication.Attach, s.source, replication.ModeAsync)
 	s.source.requireApply(state.Command{Control: &replication.Command{OpenLink: s.newSeedCommand(1)}})
@@ -124,10 +130,14 @@ func newTestSite(t *testing.T) *testSite {
 	return s
 }
 
-func (s *testSite) transition(executor *testCluster, kind replication.TransitionKind, primary *testCluster, mode replication.Mode) {
+func (s *testSite) transition(
+	executor *testCluster, kind replication.TransitionKind, primary *testCluster, mode replication.Mode,
+) {
 	s.t.Helper()
 	to := replication.Configuration{Epoch: s.epoch + 1, Primary: primary.name, Mode: mode}
-	executor.requireApply(state.Command{Control: &replication.Command{Transition: &replication.Transition{Kind: kind, From: s.epoch, To: to}}})
+	executor.requireApply(state.Command{
+		Control: &replication.Command{Transition: &replication.Transition{Kind: kind, From: s.epoch, To: to}},
+	})
 	s.epoch++
 }
 

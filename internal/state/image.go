@@ -44,19 +44,19 @@ type Image struct {
 // Capture returns an image of the machine, with the history that it holds. It copies no key, lease or reply.
 func (m *Machine) Capture() *Image {
 	for {
-		// Pinning fails if a concurrent Trim has raised the floor since it was read.
-		if image, err := m.captureAt(m.keys.GetHistoryFloor()); err == nil {
+		// Pinning fails if a concurrent Trim has raised the lower bound since it was read.
+		if image, err := m.captureAt(m.keys.GetHistoryLowerBound()); err == nil {
 			return image
 		}
 	}
 }
 
-// captureSeed returns the state that a standby starts from. Its history floor
+// captureSeed returns the state that a standby starts from. Its history lower bound
 // depends only on replicated state, so every replica captures the same image.
 func (m *Machine) captureSeed() *Image {
 	image, err := m.captureAt(max(1, m.compaction-1))
 	if err != nil {
-		panic(fmt.Sprintf("history floor is past compaction revision %d: %v", m.compaction, err))
+		panic(fmt.Sprintf("history lower bound is past compaction revision %d: %v", m.compaction, err))
 	}
 	image.Header.Control.Link.State = replication.LinkFollowing
 	image.Local = NewSeedLocal(&image.Header)
@@ -68,17 +68,17 @@ func NewSeedLocal(header *replication.Header) Local {
 	return Local{Origin: header.Control.Link.SeedID, Acknowledged: header.Position}
 }
 
-func (m *Machine) captureAt(floor kv.Revision) (*Image, error) {
-	release, err := m.keys.Pin(floor)
+func (m *Machine) captureAt(lowerBound kv.Revision) (*Image, error) {
+	release, err := m.keys.Pin(lowerBound)
 	if err != nil {
 		return nil, err
 	}
 	return &Image{
 		Header: replication.Header{
-			Control: m.control, Position: m.position, Digest: m.getDigest(), HistoryFloor: floor,
+			Control: m.control, Position: m.position, Digest: m.getDigest(), HistoryLowerBound: lowerBound,
 			Compaction: m.compaction, LeaseClock: m.leases.GetClock(),
 			WriterHorizon: m.replies.GetHorizon().Revision, WriterHorizonSequence: m.replies.GetHorizon().Sequence,
-			Gaps: m.keys.GetGaps(floor), NextGap: m.keys.GetAnnouncedGap(),
+			Gaps: m.keys.GetGaps(lowerBound), NextGap: m.keys.GetAnnouncedGap(),
 		},
 		Local: m.local, Release: release,
 		keys: m.keys, listLeases: m.leases.Capture(), replies: m.replies.Capture(), retained: m.retained,
@@ -95,19 +95,24 @@ func (i *Image) ReadChunk(cursor replication.SeedCursor) (*replication.SeedChunk
 		chunk.Header = &i.Header
 	}
 	if cursor.Offset < 0 || cursor.EventCount < 0 || cursor.Section >= sectionEnd {
-		return nil, kv.NewError(kv.CodeInvalidRequest, "seed cursor has invalid section %d, offset %d or event count %d", cursor.Section, cursor.Offset, cursor.EventCount)
+		return nil, kv.NewError(kv.CodeInvalidRequest,
+			"seed cursor has invalid section %d, offset %d or event count %d", cursor.Section, cursor.Offset,
+			cursor.EventCount)
 	}
 	var err error
 	offset, recordCount, sectionDone := int(cursor.Offset), 0, false
 	switch cursor.Section {
 	case SectionBase:
-		chunk.Base, next.Key, err = i.keys.ScanKeys(i.Header.HistoryFloor, cursor.Key, chunkBytes)
+		chunk.Base, next.Key, err = i.keys.ScanKeys(i.Header.HistoryLowerBound, cursor.Key, chunkBytes)
 		sectionDone = next.Key == nil
 	case SectionHistory:
-		history := mvcc.HistoryCursor{Revision: max(kv.Revision(cursor.Offset), i.Header.HistoryFloor), EventCount: cursor.EventCount}
+		history := mvcc.HistoryCursor{
+			Revision: max(kv.Revision(cursor.Offset), i.Header.HistoryLowerBound), EventCount: cursor.EventCount,
+		}
 		chunk.History, history, err = i.keys.ScanEvents(history, i.Header.Position.Revision, chunkBytes)
 		chunk.ContinuesRevision = cursor.EventCount > 0
-		next.Offset, next.EventCount, sectionDone = int64(history.Revision), history.EventCount, history.Revision >= i.Header.Position.Revision
+		next.Offset, next.EventCount, sectionDone = int64(history.Revision), history.EventCount,
+			history.Revision >= i.Header.Position.Revision
 	case SectionLeases:
 		chunk.Leases = getRecordPage(i.listLeases(), offset)
 		recordCount, sectionDone = len(chunk.Leases), len(chunk.Leases) < chunkRecordCount
@@ -164,15 +169,17 @@ type Loader struct {
 	retainedRevision kv.Revision
 }
 
-// NewLoader starts loading an image whose base chunks are at header.HistoryFloor.
+// NewLoader starts loading an image whose base chunks are at header.HistoryLowerBound.
 func NewLoader(name kv.ClusterName, header *replication.Header, local Local) *Loader {
 	return &Loader{
 		machine: &Machine{
 			name: name, control: header.Control, position: header.Position, compaction: header.Compaction, local: local,
-			leases:  lease.NewTable(header.LeaseClock),
-			replies: dedup.NewTable(replication.Position{Sequence: header.WriterHorizonSequence, Revision: header.WriterHorizon}),
+			leases: lease.NewTable(header.LeaseClock),
+			replies: dedup.NewTable(replication.Position{
+				Sequence: header.WriterHorizonSequence, Revision: header.WriterHorizon,
+			}),
 		},
-		keys:   mvcc.NewLoader(header.HistoryFloor, header.Gaps...),
+		keys:   mvcc.NewLoader(header.HistoryLowerBound, header.Gaps...),
 		digest: header.Digest, nextGap: header.NextGap, retainedRevision: local.Acknowledged.Revision,
 	}
 }
@@ -223,7 +230,8 @@ func (l *Loader) addChanges(changes []replication.Change) error {
 		l.finishKeys()
 		if change.Position.Revision > l.retainedRevision && !change.OmitsEvents {
 			var err error
-			if change.Events, _, err = m.keys.ScanHistory(l.retainedRevision, change.Position.Revision, chunkBytes); err != nil {
+			if change.Events, _, err = m.keys.ScanHistory(l.retainedRevision, change.Position.Revision,
+				chunkBytes); err != nil {
 				return fmt.Errorf("restore the events of change %d: %w", change.Position.Sequence, err)
 			}
 		}
@@ -243,7 +251,8 @@ func (l *Loader) finishKeys() {
 func (l *Loader) Finish() (*Machine, error) {
 	m := l.machine
 	l.finishKeys()
-	if m.control.Phase == replication.PhaseReady && (m.keys.GetRevision() != m.position.Revision || m.getDigest() != l.digest) {
+	if m.control.Phase == replication.PhaseReady &&
+		(m.keys.GetRevision() != m.position.Revision || m.getDigest() != l.digest) {
 		return nil, fmt.Errorf("image has revision %d and digest %x, but its header says %d and %x",
 			m.keys.GetRevision(), m.getDigest(), m.position.Revision, l.digest)
 	}

@@ -12,13 +12,16 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// BenchmarkSeedStages reports what each stage of a seed's copy costs a page, for a million keys that were written in random order.
+// BenchmarkSeedStages reports what each stage of a seed's copy costs a page, for a million keys that were written in
+// random order.
 func BenchmarkSeedStages(b *testing.B) {
 	machine, value := state.NewPrimary("source"), make([]byte, 480)
 	for sequence, index := range rand.Perm(1_000_000) {
 		id := kv.RequestID{Writer: 1, Sequence: kv.RequestSequence(sequence + 1)}
 		machine.Apply(&state.Command{Request: &kv.Request{
-			ID: id, OldestPending: id.Sequence, Op: kv.Op{Put: &kv.PutRequest{Key: fmt.Appendf(nil, "/state/%d/%d", index%10_000, index), Value: value}},
+			ID: id, OldestPending: id.Sequence, Op: kv.Op{
+				Put: &kv.PutRequest{Key: fmt.Appendf(nil, "/state/%d/%d", index%10_000, index), Value: value},
+			},
 		}})
 	}
 	keys := machine.GetView(state.PeerState{}).Keys

@@ -38,7 +38,9 @@ func (s *testSite) mirrorEncoded() (maxBytes int) {
 			requireEqual(s.t, "the error of decoding a batch", format.Unmarshal(encoded, batch), nil)
 		}
 		if len(batch.Changes) == 0 {
-			s.source.requireApply(state.Command{Acknowledge: &replication.Acknowledgement{SeedID: 2, Position: s.target.getView().Position}})
+			s.source.requireApply(state.Command{
+				Acknowledge: &replication.Acknowledgement{SeedID: 2, Position: s.target.getView().Position},
+			})
 			return maxBytes
 		}
 		s.target.requireApply(state.Command{Mirror: batch})
@@ -50,7 +52,9 @@ func (s *testSite) fillKeys(count, keyBytes, valueBytes int) {
 	s.source.requireApply(s.newGrant())
 	for index := range count {
 		key := fmt.Appendf(nil, "k%07d%s", index, strings.Repeat("k", keyBytes-8))
-		s.source.requireApply(s.newWrite(kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: key, Value: make([]byte, valueBytes), Lease: leaseID}}}))
+		s.source.requireApply(s.newWrite(kv.Request{
+			Op: kv.Op{Put: &kv.PutRequest{Key: key, Value: make([]byte, valueBytes), Lease: leaseID}},
+		}))
 	}
 	s.mirrorEncoded()
 }
@@ -65,7 +69,9 @@ func (s *testSite) newPutAndRanges(rangeCount int) state.Command {
 }
 
 func (s *testSite) newDeleteAll(returnsPrevious bool) state.Command {
-	return s.newWrite(kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.Prefix("k"), ReturnPrevious: returnsPrevious}}})
+	return s.newWrite(kv.Request{
+		Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.Prefix("k"), ReturnPrevious: returnsPrevious}},
+	})
 }
 
 // getLargestChunkBytes returns the size of the largest chunk of a checkpoint.
@@ -128,7 +134,8 @@ func TestLargestReplyAndRequestFitEveryPage(t *testing.T) {
 	s.mirrorEncoded()
 	s.target.restart()
 	retried := s.target.requireApply(command).Response
-	requireEqual(t, "whether the target repeats the reply", bytes.Equal(codec.V2.Marshal(retried), codec.V2.Marshal(response)), true)
+	requireEqual(t, "whether the target repeats the reply",
+		bytes.Equal(codec.V2.Marshal(retried), codec.V2.Marshal(response)), true)
 }
 
 func TestLargeRevisionTravelsWithinBounds(t *testing.T) {
@@ -184,7 +191,8 @@ func TestStandbyDivergesIfAnOperationHasOtherEffects(t *testing.T) {
 // applyUnversioned applies command as if it came from a log of release v0.1.0.
 func (c *testCluster) applyUnversioned(command state.Command) {
 	var decoded state.Command
-	requireEqual(c.t, "the error of DecodeCommand", state.DecodeCommand(codec.V1, codec.V1.Marshal(&command), &decoded), nil)
+	requireEqual(c.t, "the error of DecodeCommand", state.DecodeCommand(codec.V1, codec.V1.Marshal(&command), &decoded),
+		nil)
 	c.Apply(&decoded)
 }
 
@@ -194,10 +202,16 @@ func TestUnversionedWriteKeepsItsEffectsWithinBounds(t *testing.T) {
 		newWrite                       func(*testSite) state.Command
 		expected                       kv.Code
 	}{
-		"reply of 1 GB":         {8, 8, 1 << 20, func(s *testSite) state.Command { return s.newPutAndRanges(127) }, kv.CodeUnknownOutcome},
-		"previous values":       {40, 8, 1 << 20, func(s *testSite) state.Command { return s.newDeleteAll(true) }, kv.CodeUnknownOutcome},
-		"delete of long keys":   {2000, 1000, 1, func(s *testSite) state.Command { return s.newDeleteAll(false) }, 0},
-		"revocation of a lease": {2000, 1000, 1, func(s *testSite) state.Command { return s.newWrite(kv.Request{Revoke: &kv.RevokeRequest{ID: leaseID}}) }, 0},
+		"reply of 1 GB": {8, 8, 1 << 20, func(s *testSite) state.Command {
+			return s.newPutAndRanges(127)
+		}, kv.CodeUnknownOutcome},
+		"previous values": {40, 8, 1 << 20, func(s *testSite) state.Command {
+			return s.newDeleteAll(true)
+		}, kv.CodeUnknownOutcome},
+		"delete of long keys": {2000, 1000, 1, func(s *testSite) state.Command { return s.newDeleteAll(false) }, 0},
+		"revocation of a lease": {2000, 1000, 1, func(s *testSite) state.Command {
+			return s.newWrite(kv.Request{Revoke: &kv.RevokeRequest{ID: leaseID}})
+		}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newLargeSite(t, 2<<30)

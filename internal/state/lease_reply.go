@@ -12,7 +12,8 @@ func (v *View) CheckLeaseReply(request *kv.Request) error {
 		size = v.Keys.MeasureLeaseKeys(request.InspectLease.ID, maxBytes)
 	}
 	if size > maxBytes {
-		return kv.NewError(kv.CodeReplyTooLarge, "the list of leases, or of a lease's keys, would exceed the limit of %d bytes", maxBytes)
+		return kv.NewError(kv.CodeReplyTooLarge,
+			"the list of leases, or of a lease's keys, would exceed the limit of %d bytes", maxBytes)
 	}
 	return nil
 }

@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// DefaultMaxDatabaseBytes bounds the keys and their history since the compaction revision, if a command names no limit.
+	// DefaultMaxDatabaseBytes bounds the keys and their history since the compaction revision, if a command names no
+	// limit.
 	DefaultMaxDatabaseBytes = 32 << 30
 	// MaxLeaseCount bounds the leases of a keyspace.
 	MaxLeaseCount = replication.MaxLeaseCount
@@ -20,7 +21,8 @@ func (m *Machine) checkSpace(limitBytes int64) error {
 	if !m.keys.HasReachedSize(limitBytes, m.compaction) {
 		return nil
 	}
-	return kv.NewError(kv.CodeNoSpace, "the database has reached its limit of %d bytes; delete keys and compact", limitBytes)
+	return kv.NewError(kv.CodeNoSpace, "the database has reached its limit of %d bytes; delete keys and compact",
+		limitBytes)
 }
 
 func (m *Machine) checkLeaseCount() error {
@@ -34,7 +36,7 @@ func (m *Machine) checkLeaseCount() error {
 // limitRetention breaks the link if the retained changes exceed limitBytes, unless that is 0.
 // A sync primary never breaks it, because nothing is acknowledged meanwhile.
 func (m *Machine) limitRetention(limitBytes int64) {
-	if limitBytes > 0 && m.retained.byteCount > limitBytes && !m.local.Gated {
+	if limitBytes > 0 && m.retained.byteCount > limitBytes && !m.local.NeedsAcknowledgement {
 		m.closeLink(replication.LinkBroken)
 	}
 }

@@ -8,9 +8,11 @@ import (
 )
 
 // A lost history may have granted a lock that this one shows as free, or released one that it shows as held.
-// So every lease ends, and no lock is granted until each former holder has seen its lease lapse. See journal/lock-delay.md.
+// So every lease ends, and no lock is granted until each former holder has seen its lease lapse. See
+// journal/lock-delay.md.
 
-// endLeasesOfLostHistory follows the jump of a takeover. longestTTL bounds the TTL of the leases that this copy lacks.
+// endLeasesOfLostHistory follows the revision bump of a takeover. longestTTL bounds the TTL of the leases that this
+// copy lacks.
 func (m *Machine) endLeasesOfLostHistory(longestTTL time.Duration) {
 	for _, stored := range m.leases.Capture()() {
 		longestTTL = max(longestTTL, time.Duration(stored.TTLSeconds)*time.Second)
@@ -29,7 +31,8 @@ func (m *Machine) checkLockDelay() error {
 	}
 	remaining := m.control.GetRemainingLockDelay(m.leases.GetClock())
 	err := kv.NewError(kv.CodeLockDelay, "a transaction may not put a key with a lease for another %v: "+
-		"the cluster has lost writes, and a lock may still have a holder from that history", remaining.Round(time.Second/10))
+		"the cluster has lost writes, and a lock may still have a holder from that history",
+		remaining.Round(time.Second/10))
 	err.RetryAfter = remaining
 	return err
 }

@@ -22,7 +22,7 @@ func (s *testSite) takeOver(cluster *testCluster, longestTTL time.Duration) {
 	s.epoch += 2
 	to := replication.Configuration{Epoch: s.epoch, Primary: cluster.name, Mode: replication.ModeAsync}
 	takeover := &replication.Transition{Kind: replication.Takeover, To: to, LongestTTL: longestTTL}
-	cluster.requireApply(state.Command{Control: &replication.Command{Transition: takeover}, UnixMicroseconds: jumpTime})
+	cluster.requireApply(state.Command{Control: &replication.Command{Transition: takeover}, UnixMicroseconds: bumpTime})
 }
 
 func TestLossyTakeoverEndsEveryLeaseAndDelaysLocks(t *testing.T) {
@@ -40,7 +40,9 @@ func TestLossyTakeoverEndsEveryLeaseAndDelaysLocks(t *testing.T) {
 	s.target.restart()
 	s.target.requireApply(s.newGrant())
 	s.target.requireApply(s.newWrite(kv.Request{Op: newLeasedPut("service")}))
-	s.target.requireApply(s.newWrite(kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{s.newPut("a", "1").Request.Op}}}}))
+	s.target.requireApply(s.newWrite(kv.Request{
+		Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{s.newPut("a", "1").Request.Op}}},
+	}))
 	refused := s.newLockRequest()
 	result := s.target.Apply(&refused)
 	requireCode(t, result, kv.CodeLockDelay)
@@ -79,16 +81,17 @@ func TestLosslessTakeoverKeepsLeasesAndDelaysNoLock(t *testing.T) {
 	s.target.requireApply(s.newLockRequest())
 }
 
-func TestJumpGivesALeaseItsWholeTTLOnBothClusters(t *testing.T) {
+func TestBumpGivesALeaseItsWholeTTLOnBothClusters(t *testing.T) {
 	const ttl = lease.MinTTLSeconds * time.Second
 	s := newSiteAtCurrentVersion(t)
-	requireEqual(t, "the granted TTL", s.source.requireApply(s.newGrant()).Response.Leases[0].TTLSeconds, lease.MinTTLSeconds)
+	requireEqual(t, "the granted TTL", s.source.requireApply(s.newGrant()).Response.Leases[0].TTLSeconds,
+		lease.MinTTLSeconds)
 	s.source.advanceLeaseClock(ttl)
-	s.source.JumpRevision(jumpTime)
+	s.source.BumpRevision(bumpTime)
 	s.source.mirrorTo(s.target)
 	s.promote()
 	s.target.advanceLeaseClock(ttl)
-	requireEqual(t, "the number of leases one TTL after the jump", s.target.getView().LeaseCount, 1)
+	requireEqual(t, "the number of leases one TTL after the revision bump", s.target.getView().LeaseCount, 1)
 	s.target.advanceLeaseClock(time.Second)
 	requireEqual(t, "the number of leases a second later", s.target.getView().LeaseCount, 0)
 }

@@ -35,10 +35,12 @@ type Command struct {
 	Compact kv.Revision `field:"21"`
 	// HoldHistory changes no state. It tells every node that a verification is reading this revision.
 	HoldHistory kv.Revision `field:"22"`
-	// Version is 0 in a command of release v0.1.0. EncodeCommand sets it. Later rules depend on Control.GetFeatureVersion.
+	// Version is 0 in a command of release v0.1.0. EncodeCommand sets it. Later rules depend on
+	// Control.GetFeatureVersion.
 	Version uint32          `field:"8"`
 	Restart *RestartCommand `field:"9"`
-	// UnixMicroseconds is the proposer's clock, for a Control or Restart command. It only makes identifiers and jumps unique.
+	// UnixMicroseconds is the proposer's clock, for a Control or Restart command. It only makes identifiers and
+	// revision bumps unique.
 	UnixMicroseconds int64    `field:"10"`
 	Upgrade          *Upgrade `field:"11"`
 	// Writes takes the place of Request for several writes, from feature version 4 on.
@@ -55,7 +57,7 @@ type Result struct {
 	Writes *replication.WriteResults
 	// Error has kv.CodeRefused if the command does not fit the cluster's role or epoch.
 	Error *kv.Error
-	// The result may leave the cluster only once Sequence is released in the copy from Origin.
+	// The result may leave the cluster only once Sequence is visible in the copy from Origin.
 	Sequence replication.Sequence
 	Origin   replication.SeedID
 }
@@ -66,19 +68,20 @@ type Local struct {
 	Origin replication.SeedID `field:"1"`
 	// Acknowledged is how far the other cluster is known to be.
 	Acknowledged replication.Position `field:"2"`
-	// Gated is true from the start of sync mode on this cluster until every change
-	// made in it is released. GateFloor is the position at that start.
-	Gated     bool                 `field:"3"`
-	GateFloor replication.Position `field:"4"`
-	// GatedCompactions holds, in order, the compactions that may not be released yet.
+	// NeedsAcknowledgement is true from the start of sync mode on this cluster until every change
+	// made in it is visible. SyncLowerBound is the position at that start.
+	NeedsAcknowledgement bool                 `field:"3"`
+	SyncLowerBound       replication.Position `field:"4"`
+	// UnacknowledgedCompactions holds, in order, the compactions that may not be visible yet.
 	// Its elements are never overwritten.
-	GatedCompactions []GatedCompaction `field:"5"`
-	// FirstUncertain, unless 0, is the first mirrored revision that is uncertain and that no jump has followed. It is set from feature version 3 on.
+	UnacknowledgedCompactions []UnacknowledgedCompaction `field:"5"`
+	// FirstUncertain, unless 0, is the first mirrored revision that is uncertain and that no revision bump has
+	// followed. It is set from feature version 3 on.
 	FirstUncertain kv.Revision `field:"6"`
 }
 
-// GatedCompaction says that the compaction revision is Previous until Sequence is released.
-type GatedCompaction struct {
+// UnacknowledgedCompaction says that the compaction revision is Previous until Sequence is visible.
+type UnacknowledgedCompaction struct {
 	Sequence replication.Sequence `field:"1"`
 	Previous kv.Revision          `field:"2"`
 }
@@ -215,14 +218,15 @@ func (m *Machine) applyEffects(change *replication.Change) {
 		m.control.Lineage = m.control.Lineage.With(*change.NewBranch)
 		m.local.FirstUncertain = 0
 	}
-	if change.Jump != 0 && m.control.GetFeatureVersion() >= version.Version4 {
+	if change.Bump != 0 && m.control.GetFeatureVersion() >= version.Version4 {
 		// A lost history may have acknowledged a renewal of any lease.
 		m.leases.RestartTTLs()
 	}
 	// A standalone primary's disks may predate a migration, whose routes must continue to outrank its own.
-	keepsRoutes := m.control.Configuration.Mode == replication.ModeStandalone && m.control.GetFeatureVersion() >= version.Version3
-	if change.Jump != 0 && !keepsRoutes {
-		m.control.Routes = m.control.Routes.Jump(change.Jump)
+	keepsRoutes := m.control.Configuration.Mode == replication.ModeStandalone &&
+		m.control.GetFeatureVersion() >= version.Version3
+	if change.Bump != 0 && !keepsRoutes {
+		m.control.Routes = m.control.Routes.Bump(change.Bump)
 	}
 	m.control.FeatureVersion = max(m.control.FeatureVersion, change.FeatureVersion)
 	if change.Route != nil {
@@ -234,13 +238,14 @@ func (m *Machine) applyEffects(change *replication.Change) {
 }
 
 func (m *Machine) compact(revision kv.Revision, sequence replication.Sequence) {
-	gated := m.local.GatedCompactions
-	for len(gated) > 0 && gated[0].Sequence <= m.local.Acknowledged.Sequence {
-		gated = gated[1:]
+	unacknowledged := m.local.UnacknowledgedCompactions
+	for len(unacknowledged) > 0 && unacknowledged[0].Sequence <= m.local.Acknowledged.Sequence {
+		unacknowledged = unacknowledged[1:]
 	}
-	m.local.GatedCompactions = nil
-	if m.local.Gated {
-		m.local.GatedCompactions = append(slices.Clip(gated), GatedCompaction{Sequence: sequence, Previous: m.compaction})
+	m.local.UnacknowledgedCompactions = nil
+	if m.local.NeedsAcknowledgement {
+		m.local.UnacknowledgedCompactions = append(slices.Clip(unacknowledged),
+			UnacknowledgedCompaction{Sequence: sequence, Previous: m.compaction})
 	}
 	m.compaction = revision
 }
@@ -255,14 +260,18 @@ func (m *Machine) InspectLease(request *kv.InspectLeaseRequest) kv.Lease {
 	if !found {
 		return kv.Lease{ID: request.ID}
 	}
-	result := kv.Lease{ID: request.ID, TTLSeconds: stored.TTLSeconds, RemainingSeconds: m.leases.GetRemainingSeconds(stored), GrantID: stored.GrantID}
+	result := kv.Lease{
+		ID: request.ID, TTLSeconds: stored.TTLSeconds, RemainingSeconds: m.leases.GetRemainingSeconds(stored),
+		GrantID: stored.GrantID,
+	}
 	if request.WithKeys {
 		result.Keys = m.keys.GetLeaseKeys(request.ID)
 	}
 	return result
 }
 
-// CaptureLeases returns a function that answers a ListLeasesRequest at the machine's position. That function needs no lock.
+// CaptureLeases returns a function that answers a ListLeasesRequest at the machine's position. That function needs no
+// lock.
 func (m *Machine) CaptureLeases() func() []kv.Lease {
 	listLeases := m.leases.Capture()
 	return func() (result []kv.Lease) {

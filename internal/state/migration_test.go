@@ -36,16 +36,20 @@ func TestEachUnreleasedCompactionStaysInvisible(t *testing.T) {
 func TestDeleteAtTheCompactionRevisionSurvivesTrimAndRestart(t *testing.T) {
 	s := newTestSite(t)
 	s.source.requireApply(s.newPut("key", "value"))
-	deleted := s.source.requireApply(s.newWrite(kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey("key")}}})).Response.Revision
+	deleted := s.source.requireApply(s.newWrite(kv.Request{
+		Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey("key")}},
+	})).Response.Revision
 	s.source.requireApply(s.newCompact(deleted))
 	s.source.mirrorTo(s.target)
 	s.source.requireApply(state.Command{Acknowledge: s.source.getView().GetPendingAcknowledgement()})
 	for _, c := range []*testCluster{s.source, s.target} {
 		c.restart()
 		keys := c.getView().Keys
-		requireEqual(t, "the history floor", keys.GetHistoryFloor(), deleted-1)
-		if events, _, err := keys.ScanHistory(deleted-1, deleted, 1<<20); len(events) != 1 || events[0].Type != kv.EventDelete {
-			t.Fatalf("cluster %s has events %+v and error %v at revision %d, expected the delete", c.name, events, err, deleted)
+		requireEqual(t, "the history lower bound", keys.GetHistoryLowerBound(), deleted-1)
+		if events, _, err := keys.ScanHistory(deleted-1, deleted, 1<<20); len(events) != 1 ||
+			events[0].Type != kv.EventDelete {
+			t.Fatalf("cluster %s has events %+v and error %v at revision %d, expected the delete", c.name, events, err,
+				deleted)
 		}
 	}
 }
@@ -105,14 +109,15 @@ func TestDeposedLeaderExpiresAndRenewsNothing(t *testing.T) {
 
 	// The target does not know of the forced rollback.
 	s.forceRollback()
-	released := s.target.getView().GetReleased()
+	released := s.target.getView().GetVisible()
 	renewal := s.target.requireApply(newRenewal())
 	s.target.advanceLeaseClock(5 * time.Second)
 	requireEqual(t, "the target's lease count", s.target.getView().LeaseCount, 0)
-	requireEqual(t, "the target's released position", s.target.getView().GetReleased(), released)
+	requireEqual(t, "the target's visible position", s.target.getView().GetVisible(), released)
 	requireCode(t, s.source.Apply(&state.Command{Mirror: s.target.readChanges()}), kv.CodeRefused)
 	s.target.peer.RecordConfirmation(*s.source.getView().GetConfirmation())
-	requireEqual(t, "the state of the target's renewal", s.target.getView().GetRelease(renewal), state.ReleaseAbandoned)
+	requireEqual(t, "the state of the target's renewal", s.target.getView().GetVisibility(renewal),
+		state.VisibilityAbandoned)
 	requireEqual(t, "the TTL on the source", s.source.requireApply(newRenewal()).Response.Leases[0].TTLSeconds, 2)
 }
 
@@ -125,7 +130,8 @@ func TestRenewalThatRacesExpiryEitherHoldsOrFails(t *testing.T) {
 		s.source.advanceLeaseClock(age)
 		isRenewed := s.source.requireApply(newRenewal()).Response.Leases[0].TTLSeconds != 0
 		s.source.advanceLeaseClock(2 * time.Second)
-		requireEqual(t, "the lease's existence one TTL after the renewal", s.source.getView().LeaseCount == 1, isRenewed)
+		requireEqual(t, "the lease's existence one TTL after the renewal", s.source.getView().LeaseCount == 1,
+			isRenewed)
 		outcomes[isRenewed] = true
 	}
 	requireEqual(t, "the number of outcomes", len(outcomes), 2)
@@ -145,13 +151,15 @@ func TestWriteAdmittedBeforeAFenceOrSealIsCheckedWhenItIsApplied(t *testing.T) {
 	}}})
 	fenced := s.source.Apply(&delayed)
 	requireCode(t, fenced, kv.CodeFenced)
-	requireEqual(t, "the revision of a retry from before the fence", s.source.requireApply(committed).Response.Revision, revision)
+	requireEqual(t, "the revision of a retry from before the fence", s.source.requireApply(committed).Response.Revision,
+		revision)
 
 	s.promote()
 	requireCode(t, s.target.Apply(&delayed), kv.CodeFenced)
 	delayed.Request.GroupEpoch = fenced.Error.Assignment.Epoch
 	requireCode(t, s.source.Apply(&delayed), kv.CodeRefused)
-	requireEqual(t, "the revision of the retry on the target", s.target.requireApply(delayed).Response.Revision, revision+1)
+	requireEqual(t, "the revision of the retry on the target", s.target.requireApply(delayed).Response.Revision,
+		revision+1)
 }
 
 func TestRetentionLimitBreaksOnlyAnAsyncLink(t *testing.T) {

@@ -18,20 +18,25 @@ func (m *Machine) applyMirror(batch *replication.ChangeBatch) *kv.Error {
 		}
 		epoch := m.control.Configuration.Epoch
 		if m.control.IsPrimary(m.name) || change.Epoch != epoch || change.Position.Sequence != m.position.Sequence+1 {
-			return kv.NewError(kv.CodeRefused, "change %d of epoch %d does not continue cluster %s, which is at sequence %d of epoch %d with primary %s",
-				change.Position.Sequence, change.Epoch, m.name, m.position.Sequence, epoch, m.control.Configuration.Primary)
+			return kv.NewError(kv.CodeRefused,
+				"change %d of epoch %d does not continue cluster %s, which is at sequence %d of epoch %d with "+
+					"primary %s",
+				change.Position.Sequence, change.Epoch, m.name, m.position.Sequence, epoch,
+				m.control.Configuration.Primary)
 		}
 		if branch := m.control.Lineage.GetCurrent().ID; change.Branch != branch {
-			return kv.NewError(kv.CodeRefused, "change %d continues branch %d, but cluster %s is on branch %d", change.Position.Sequence, change.Branch, m.name, branch)
+			return kv.NewError(kv.CodeRefused, "change %d continues branch %d, but cluster %s is on branch %d",
+				change.Position.Sequence, change.Branch, m.name, branch)
 		}
 		if err := m.checkPrevious(batch.GetPrevious(i)); err != nil {
 			return err
 		}
 		// The other cluster made this change, so it holds all of ours.
-		m.local.Gated = false
+		m.local.NeedsAcknowledgement = false
 		if !m.applyMirroredChange(change) {
 			m.control.Phase = replication.PhaseDiverged
-			return kv.NewError(kv.CodeRefused, "cluster %s diverged at change %d (revision %d): digest is %x, expected %x",
+			return kv.NewError(kv.CodeRefused,
+				"cluster %s diverged at change %d (revision %d): digest is %x, expected %x",
 				m.name, change.Position.Sequence, change.Position.Revision, m.getDigest(), change.Digest)
 		}
 		m.position = change.Position
@@ -46,7 +51,7 @@ func (m *Machine) applyMirror(batch *replication.ChangeBatch) *kv.Error {
 // announceGap records that the last mirrored revision is uncertain, and precedes gap.
 func (m *Machine) announceGap(gap replication.Gap) {
 	m.keys.AnnounceGap(gap)
-	// In sync mode a lost history has released no revision that this cluster lacked.
+	// In sync mode a lost history has exposed no revision that this cluster lacked.
 	if m.control.Configuration.Mode != replication.ModeSync && m.control.GetFeatureVersion() >= version.Version3 {
 		m.local.FirstUncertain = gap.FirstUncertain
 	}
@@ -63,12 +68,13 @@ func (m *Machine) applyMirroredChange(change *replication.Change) bool {
 		m.keys.Apply(change.Events)
 	}
 	if change.OmitsEvents {
-		if change = m.recomputeEffects(change); change == nil {
+		change = m.recomputeEffects(change)
+		if change == nil {
 			return false
 		}
 	}
-	if change.Jump != 0 {
-		m.keys.Jump(change.Jump, change.FirstUncertain)
+	if change.Bump != 0 {
+		m.keys.Bump(change.Bump, change.FirstUncertain)
 	}
 	m.applyEffects(change)
 	return m.keys.GetRevision() == change.Position.Revision && m.getDigest() == change.Digest

@@ -10,11 +10,20 @@ import (
 
 // VisitCommands yields the index of each of commands, once its key is in the cache.
 func (m *Machine) VisitCommands(commands []Command) iter.Seq[int] {
-	return visitPrefetched(m, commands, func(command *Command) []byte { return getFirstKey(command.Request) })
+	return visitPrefetched(m.keys, commands, func(command *Command) []byte { return getFirstKey(command.Request) })
+}
+
+// VisitRequests yields the index of each of requests, once its key is in the cache.
+func (v *View) VisitRequests(requests []*kv.Request) iter.Seq[int] {
+	return visitRequests(v.Keys, requests)
+}
+
+func visitRequests(store *mvcc.Store, requests []*kv.Request) iter.Seq[int] {
+	return visitPrefetched(store, requests, func(request **kv.Request) []byte { return getFirstKey(*request) })
 }
 
 func (m *Machine) visitChanges(changes []replication.Change) iter.Seq[int] {
-	return visitPrefetched(m, changes, func(change *replication.Change) []byte {
+	return visitPrefetched(m.keys, changes, func(change *replication.Change) []byte {
 		if len(change.Events) == 0 {
 			return nil
 		}
@@ -23,7 +32,7 @@ func (m *Machine) visitChanges(changes []replication.Change) iter.Seq[int] {
 }
 
 // visitPrefetched yields each index of items. getKey returns nil for an item without a key.
-func visitPrefetched[T any](m *Machine, items []T, getKey func(*T) []byte) iter.Seq[int] {
+func visitPrefetched[T any](store *mvcc.Store, items []T, getKey func(*T) []byte) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		var storage [mvcc.PrefetchLength][]byte
 		for index, end := 0, 0; index < len(items); index++ {
@@ -34,7 +43,7 @@ func visitPrefetched[T any](m *Machine, items []T, getKey func(*T) []byte) iter.
 						keys = append(keys, key)
 					}
 				}
-				m.keys.Prefetch(keys)
+				store.Prefetch(keys)
 			}
 			if !yield(index) {
 				return
@@ -48,6 +57,8 @@ func getFirstKey(request *kv.Request) []byte {
 	case request == nil:
 	case request.Op.Put != nil:
 		return request.Op.Put.Key
+	case request.Op.Range != nil:
+		return request.Op.Range.Keys.Key
 	case request.Op.Delete != nil:
 		return request.Op.Delete.Keys.Key
 	case request.Op.Txn != nil && len(request.Op.Txn.If) > 0:

@@ -36,11 +36,12 @@ func TestDelayedCopyOfARenewalIsAnsweredAndExtendsNothing(t *testing.T) {
 
 			result := s.target.requireApply(newIdentifiedRenewal(test.second))
 			requireEqual(t, "the TTL in the reply", result.Response.Leases[0].TTLSeconds, 2)
-			requireEqual(t, "the state of the reply", s.target.getView().GetRelease(result), state.ReleasePending)
+			requireEqual(t, "the state of the reply", s.target.getView().GetVisibility(result), state.VisibilityPending)
 			s.target.advanceLeaseClock(time.Second)
 			s.target.mirrorTo(s.source)
 			for _, cluster := range []*testCluster{s.source, s.target} {
-				requireEqual(t, "the lease's existence on "+string(cluster.name), cluster.getView().LeaseCount == 1, test.isExtended)
+				requireEqual(t, "the lease's existence on "+string(cluster.name), cluster.getView().LeaseCount == 1,
+					test.isExtended)
 			}
 		})
 	}

@@ -43,7 +43,9 @@ func TestRecordedRepliesStayWithinTheirBudget(t *testing.T) {
 		writeCount, valueBytes int
 		getID                  func(index int) kv.RequestID
 	}{
-		"one write for each writer": {300, 1 << 20, func(index int) kv.RequestID { return kv.RequestID{Writer: kv.WriterID(100 + index), Sequence: 1} }},
+		"one write for each writer": {300, 1 << 20, func(index int) kv.RequestID {
+			return kv.RequestID{Writer: kv.WriterID(100 + index), Sequence: 1}
+		}},
 		"no acknowledgement": {300, 1 << 20, func(index int) kv.RequestID {
 			return kv.RequestID{Writer: 100, Sequence: kv.RequestSequence(1 + index)}
 		}},
@@ -68,8 +70,10 @@ func TestRecordedRepliesStayWithinTheirBudget(t *testing.T) {
 			s.source.requireApply(s.newDeleteAll(false))
 			s.source.restart()
 			requireCode(t, s.source.Apply(&first), kv.CodeUnknownOutcome)
-			requireEqual(t, "whether the last write is repeated as failed", s.source.requireApply(last).Response.Result.Txn.Succeeded, false)
-			requireEqual(t, "the revision in a bystander's reply", s.source.requireApply(bystander).Response.Revision, expected)
+			requireEqual(t, "whether the last write is repeated as failed",
+				s.source.requireApply(last).Response.Result.Txn.Succeeded, false)
+			requireEqual(t, "the revision in a bystander's reply", s.source.requireApply(bystander).Response.Revision,
+				expected)
 			requireEqual(t, "the key count", s.source.getView().Keys.GetStats().KeyCount, 0)
 			s.source.requireApply(s.source.newCreateElseGet(kv.RequestID{Writer: 99, Sequence: 1}))
 		})

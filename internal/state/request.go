@@ -40,7 +40,7 @@ func (m *Machine) applyRequest(command *Command) (*kv.Response, *kv.Error) {
 		return nil, err
 	}
 	if request.Floor > m.position.Revision {
-		return nil, NewFloorError(m.name, request.Floor, m.position.Revision)
+		return nil, NewMinRevisionError(m.name, request.Floor, m.position.Revision)
 	}
 
 	change := &replication.Change{Reply: &replication.Reply{ID: request.ID, OldestPending: request.OldestPending}}
@@ -60,32 +60,40 @@ func (m *Machine) applyRequest(command *Command) (*kv.Response, *kv.Error) {
 	return change.Reply.Response, change.Reply.Error
 }
 
-// NewFloorError reports a client that has seen a revision that the primary never assigned.
-func NewFloorError(cluster kv.ClusterName, floor, revision kv.Revision) *kv.Error {
-	return kv.NewError(kv.CodeUnavailable, "the client has seen revision %d, but cluster %s is at revision %d: it holds another keyspace",
-		floor, cluster, revision)
+// NewMinRevisionError reports a client that has seen a revision that the primary never assigned.
+func NewMinRevisionError(cluster kv.ClusterName, lowerBound, revision kv.Revision) *kv.Error {
+	return kv.NewError(kv.CodeUnavailable,
+		"the client has seen revision %d, but cluster %s is at revision %d: it holds another keyspace",
+		lowerBound, cluster, revision)
 }
 
 func (m *Machine) executeWrite(command *Command, change *replication.Change, response *kv.Response) (err error) {
 	request, spaceErr := command.Request, m.checkSpace(command.MaxDatabaseBytes)
 	switch {
+	case m.control.IsFrozen:
+		return kv.NewError(kv.CodePermissionDenied,
+			"cluster %s refuses writes, because cutover snapshot has prepared its replacement", m.name)
 	case request.Grant != nil:
 		if err := cmp.Or(spaceErr, m.checkLeaseCount()); err != nil {
 			return err
 		}
 		if change.Granted, err = m.prepareLease(request, command.isUnversioned); err == nil {
-			response.Leases = []kv.Lease{{ID: change.Granted.ID, TTLSeconds: change.Granted.TTLSeconds, GrantID: change.Granted.GrantID}}
+			response.Leases = []kv.Lease{
+				{ID: change.Granted.ID, TTLSeconds: change.Granted.TTLSeconds, GrantID: change.Granted.GrantID},
+			}
 			response.LeaseClock = time.Duration(m.leases.GetClock())
 		}
 	case request.Revoke != nil:
-		if stored, found := m.leases.Get(request.Revoke.ID); !found || request.Revoke.ChecksGrant && request.Revoke.GrantID != stored.GrantID {
+		if stored, found := m.leases.Get(request.Revoke.ID); !found ||
+			request.Revoke.ChecksGrant && request.Revoke.GrantID != stored.GrantID {
 			return kv.NewError(kv.CodeLeaseNotFound, "lease %d not found", request.Revoke.ID)
 		}
 		m.revokeLease(request.Revoke.ID, command.isUnversioned, change)
 	case request.Compact != nil:
 		revision := request.Compact.Revision
 		if revision > m.position.Revision {
-			return kv.NewError(kv.CodeFutureRevision, "cannot compact at revision %d: the store is at revision %d", revision, m.position.Revision)
+			return kv.NewError(kv.CodeFutureRevision, "cannot compact at revision %d: the store is at revision %d",
+				revision, m.position.Revision)
 		}
 		if revision < 0 || m.compaction > 0 && revision <= m.compaction {
 			return kv.NewCompactedError(revision, m.compaction)
@@ -109,7 +117,8 @@ func (m *Machine) prepareLease(request *kv.Request, isUnversioned bool) (*replic
 		ttlSeconds = max(ttlSeconds, lease.MinTTLSeconds)
 	}
 	if ttlSeconds > lease.MaxTTLSeconds {
-		return nil, kv.NewError(kv.CodeLeaseTTLTooLarge, "lease TTL of %d s exceeds the maximum of %d s", ttlSeconds, int64(lease.MaxTTLSeconds))
+		return nil, kv.NewError(kv.CodeLeaseTTLTooLarge, "lease TTL of %d s exceeds the maximum of %d s", ttlSeconds,
+			int64(lease.MaxTTLSeconds))
 	}
 	if id != 0 && m.leases.Contains(id) {
 		return nil, kv.NewError(kv.CodeLeaseExists, "lease %d already exists", id)
@@ -130,10 +139,13 @@ func (m *Machine) prepareLease(request *kv.Request, isUnversioned bool) (*replic
 	return &granted, nil
 }
 
-// renewLeases emits a change even if no lease exists. In sync mode its release
+// renewLeases emits a change even if no lease exists. In sync mode its visibility
 // proves that this cluster was still the primary when it said so.
 func (m *Machine) renewLeases(request *kv.RenewRequest) *kv.Response {
-	response := &kv.Response{Revision: m.position.Revision, Leases: make([]kv.Lease, len(request.IDs)), LeaseClock: time.Duration(m.leases.GetClock())}
+	response := &kv.Response{
+		Revision: m.position.Revision, Leases: make([]kv.Lease, len(request.IDs)),
+		LeaseClock: time.Duration(m.leases.GetClock()),
+	}
 	for i, id := range request.IDs {
 		stored, _ := m.leases.Get(id)
 		response.Leases[i] = kv.Lease{ID: id, TTLSeconds: stored.TTLSeconds, GrantID: stored.GrantID}
@@ -147,7 +159,8 @@ func (m *Machine) applyTick(tick lease.Tick, isUnversioned bool) *kv.Error {
 		return err
 	}
 	if tick.From != m.leases.GetClock() {
-		return kv.NewError(kv.CodeRefused, "tick starts at %d, but the lease clock reads %d", tick.From, m.leases.GetClock())
+		return kv.NewError(kv.CodeRefused, "tick starts at %d, but the lease clock reads %d", tick.From,
+			m.leases.GetClock())
 	}
 	m.emit(&replication.Change{LeaseClock: tick.From + replication.LeaseTime(min(tick.Elapsed, lease.MaxTick))})
 	expiredCount := 0
@@ -156,7 +169,8 @@ func (m *Machine) applyTick(tick lease.Tick, isUnversioned bool) *kv.Error {
 		m.revokeLease(id, isUnversioned, change)
 		m.emit(change)
 		m.expiredLeaseCount++
-		if expiredCount++; expiredCount == maxExpiriesPerTick {
+		expiredCount++
+		if expiredCount == maxExpiriesPerTick {
 			break
 		}
 	}

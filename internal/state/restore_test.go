@@ -10,7 +10,7 @@ import (
 func TestRestoredSyncPrimaryReleasesAndLogsNothing(t *testing.T) {
 	s := newTestSite(t)
 	s.promote()
-	backup, released := s.target.Capture(), s.target.getView().GetReleased()
+	backup, released := s.target.Capture(), s.target.getView().GetVisible()
 	for range 2 {
 		s.target.requireApply(s.newPut("key", "lost"))
 	}
@@ -21,7 +21,7 @@ func TestRestoredSyncPrimaryReleasesAndLogsNothing(t *testing.T) {
 	for range 3 {
 		s.target.requireApply(s.newPut("key", "new"))
 		s.target.peer.RecordConfirmation(*s.source.getView().GetConfirmation())
-		requireEqual(t, "the released position", s.target.getView().GetReleased(), released)
+		requireEqual(t, "the visible position", s.target.getView().GetVisible(), released)
 		if pending := s.target.getView().GetPendingAcknowledgement(); pending != nil && pending.Position != released {
 			t.Fatalf("the pending acknowledgement is %+v, expected none beyond %+v", pending, released)
 		}
@@ -45,8 +45,9 @@ func TestNodeThatStaysBehindTheAcknowledgementsStillReleases(t *testing.T) {
 			continue
 		}
 		follower.requireApply(log[index-lagCount])
-		if view := follower.getView(); view.Position.Sequence-view.GetReleased().Sequence > lagCount {
-			t.Fatalf("the follower is at %+v and has released %+v, expected at most %d unreleased changes", view.Position, view.GetReleased(), lagCount)
+		if view := follower.getView(); view.Position.Sequence-view.GetVisible().Sequence > lagCount {
+			t.Fatalf("the follower is at %+v and has exposed %+v, expected at most %d invisible changes",
+				view.Position, view.GetVisible(), lagCount)
 		}
 	}
 }
@@ -56,18 +57,22 @@ func TestAcknowledgementOfALostSeedDoesNotBlockTheFirst(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			s := &testSite{
 				t: t, epoch: 1,
-				source: &testCluster{Machine: state.NewPrimary("source"), t: t, name: "source"}, target: &testCluster{t: t, name: "target"},
+				source: &testCluster{Machine: state.NewPrimary("source"), t: t, name: "source"},
+				target: &testCluster{t: t, name: "target"},
 			}
 			s.transition(s.source, replication.Attach, s.source, replication.ModeAsync)
 			hearLostTarget := func() {
-				s.source.peer.RecordAcknowledgement(replication.Acknowledgement{SeedID: 3, Position: replication.Position{Sequence: 50, Revision: 40}})
+				s.source.peer.RecordAcknowledgement(replication.Acknowledgement{
+					SeedID: 3, Position: replication.Position{Sequence: 50, Revision: 40},
+				})
 				s.source.getView()
 			}
 			if arrivesBeforeTheSeed {
 				hearLostTarget()
 			}
 			s.source.requireApply(state.Command{Control: &replication.Command{OpenLink: s.newSeedCommand(1)}})
-			if s.target.loadImage(s.source.getView().PinnedSeed); !arrivesBeforeTheSeed {
+			s.target.loadImage(s.source.getView().PinnedSeed)
+			if !arrivesBeforeTheSeed {
 				hearLostTarget()
 			}
 			s.source.mirrorTo(s.target)

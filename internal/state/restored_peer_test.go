@@ -7,10 +7,13 @@ import (
 	"github.com/zorvanne/cutover/internal/state"
 )
 
-// See journal/bug-sequential-restore-false-lag.md.
+// See journal/bugs/bug-sequential-restore-false-lag.md.
 func TestStandbyDropsThePositionOfALostHistory(t *testing.T) {
 	var peer state.PeerState
-	confirmation := replication.Confirmation{Phase: replication.PhaseReady, LinkState: replication.LinkFollowing, SeedID: 1, Position: replication.Position{Sequence: 100}}
+	confirmation := replication.Confirmation{
+		Phase: replication.PhaseReady, LinkState: replication.LinkFollowing, SeedID: 1,
+		Position: replication.Position{Sequence: 100},
+	}
 	peer.RecordConfirmation(confirmation)
 	confirmation.Branch.ID, confirmation.Position.Sequence = 1, 10
 	peer.RecordConfirmation(confirmation)

@@ -14,5 +14,8 @@ type Role struct {
 
 // GetRole returns the role of the node that holds v.
 func (v *View) GetRole() Role {
-	return Role{v.Control.Phase, v.Control.Configuration, v.Control.Link.State, v.Control.Link.SeedID, v.IsSuperseded(), v.Control.Restart.ID}
+	return Role{
+		v.Control.Phase, v.Control.Configuration, v.Control.Link.State, v.Control.Link.SeedID, v.IsSuperseded(),
+		v.Control.Restart.ID,
+	}
 }

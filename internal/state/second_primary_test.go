@@ -26,7 +26,9 @@ func TestRetiredSourceTakesNoEpochUpToItsRetire(t *testing.T) {
 		}
 		s.source.restart()
 		takeOver := func(epoch replication.Epoch) *kv.Error {
-			takeover := &replication.Transition{Kind: replication.Takeover, To: replication.Configuration{Epoch: epoch, Primary: "source"}}
+			takeover := &replication.Transition{
+				Kind: replication.Takeover, To: replication.Configuration{Epoch: epoch, Primary: "source"},
+			}
 			return s.source.Apply(&state.Command{Control: &replication.Command{Transition: takeover}}).Error
 		}
 		requireEqual(t, "the refusal of epoch 4", takeOver(4) != nil, number == version.Version3)
@@ -39,10 +41,17 @@ func TestRouteUpdateOfAnEarlierStepIsRefused(t *testing.T) {
 	for _, number := range versionsAroundVersion3 {
 		s := newTestSite(t)
 		s.source.raiseFeatureVersionTo(number)
-		s.source.requireApply(state.Command{Control: &replication.Command{Ballot: 1, LastStep: replication.StepStamp{Serial: 3}}})
+		s.source.requireApply(state.Command{
+			Control: &replication.Command{Generation: 1, LastStep: replication.StepSummary{Serial: 3}},
+		})
 		s.source.restart()
-		update := &replication.RouteUpdate{Group: "g", ClusterEpoch: 2, GroupEpoch: s.source.getView().Control.Routes.Default.Epoch, Destination: "target", Admitted: 1}
-		result := s.source.Apply(&state.Command{Control: &replication.Command{Ballot: 1, LastStep: replication.StepStamp{Serial: 2}, Route: update}})
+		update := &replication.RouteUpdate{
+			Group: "g", ClusterEpoch: 2, GroupEpoch: s.source.getView().Control.Routes.Default.Epoch,
+			Destination: "target", Admitted: 1,
+		}
+		result := s.source.Apply(&state.Command{
+			Control: &replication.Command{Generation: 1, LastStep: replication.StepSummary{Serial: 2}, Route: update},
+		})
 		requireEqual(t, "the refusal", result.Error != nil, number == version.Version3)
 	}
 }
@@ -53,22 +62,27 @@ func TestRestartOfAStandalonePrimaryKeepsItsGroupEpochs(t *testing.T) {
 		source.raiseFeatureVersionTo(number)
 		before := source.getView().Control.Routes.Default
 		source.requireApply(state.Command{Restart: &state.RestartCommand{}, UnixMicroseconds: 1_800_000_000_000_000})
-		requireEqual(t, "the equality of the routes", source.getView().Control.Routes.Default == before, number == version.Version3)
+		requireEqual(t, "the equality of the routes", source.getView().Control.Routes.Default == before,
+			number == version.Version3)
 	}
 }
 
-// Entries of version 2 must replay without the refusal; see journal/bug-stale-lease-leaves-lock-key.md.
+// Entries of version 2 must replay without the refusal; see journal/bugs/bug-stale-lease-leaves-lock-key.md.
 func TestPutUsesNoLaterLeaseThanTheExpectedOne(t *testing.T) {
 	for name, number := range map[string]version.Number{"version 2": version.Version2, "version 3": version.Version3} {
 		t.Run(name, func(t *testing.T) {
 			s := newTestSite(t)
 			s.source.raiseFeatureVersionTo(number)
 			grantLease := func(id kv.LeaseID) kv.Lease {
-				return s.source.Apply(new(s.newWrite(kv.Request{Grant: &kv.GrantRequest{ID: id, TTLSeconds: 60}}))).Response.Leases[0]
+				return s.source.Apply(
+					new(s.newWrite(kv.Request{Grant: &kv.GrantRequest{ID: id, TTLSeconds: 60}}))).Response.Leases[0]
 			}
 			putKey := func(expected kv.Lease) *kv.Error {
 				put := &kv.PutRequest{Key: []byte("key"), Lease: expected.ID}
-				return s.source.Apply(new(s.newWrite(kv.Request{Op: kv.Op{Put: put}, ExpectedLease: &kv.LeaseGrant{ID: expected.ID, GrantID: expected.GrantID}}))).Error
+				return s.source.Apply(
+					new(s.newWrite(kv.Request{
+						Op: kv.Op{Put: put}, ExpectedLease: &kv.LeaseGrant{ID: expected.ID, GrantID: expected.GrantID},
+					}))).Error
 			}
 			for _, id := range []kv.LeaseID{0, 41} {
 				earlier := grantLease(id)
@@ -76,7 +90,8 @@ func TestPutUsesNoLaterLeaseThanTheExpectedOne(t *testing.T) {
 				s.source.requireApply(s.newWrite(kv.Request{Revoke: &kv.RevokeRequest{ID: earlier.ID}}))
 				requireEqual(t, "the error with the later lease", putKey(grantLease(earlier.ID)), nil)
 				err := putKey(earlier)
-				requireEqual(t, "the refusal of the earlier lease", err != nil && err.Code == kv.CodeLeaseNotFound, number == version.Version3)
+				requireEqual(t, "the refusal of the earlier lease", err != nil && err.Code == kv.CodeLeaseNotFound,
+					number == version.Version3)
 			}
 		})
 	}

@@ -20,7 +20,8 @@ func (m *Machine) applyUpgrade(upgrade *Upgrade) *kv.Error {
 		return err
 	}
 	if upgrade.SeedID != m.control.Link.SeedID {
-		return kv.NewError(kv.CodeRefused, "the upgrade was checked for seed %d, but cluster %s is at seed %d", upgrade.SeedID, m.name, m.control.Link.SeedID)
+		return kv.NewError(kv.CodeRefused, "the upgrade was checked for seed %d, but cluster %s is at seed %d",
+			upgrade.SeedID, m.name, m.control.Link.SeedID)
 	}
 	if upgrade.Version > m.control.GetFeatureVersion() {
 		m.emit(&replication.Change{FeatureVersion: upgrade.Version})
@@ -49,7 +50,7 @@ func GetControlUpgrade(command *replication.Command, supported version.Number) *
 }
 
 // GetRestartUpgrade returns the Upgrade that accompanies a RestartCommand, or nil. It makes the comparison
-// of the copies, and the jump, follow today's rules for the data of any release.
+// of the copies, and the revision bump, follow today's rules for the data of any release.
 func (v *View) GetRestartUpgrade() *Upgrade {
 	if !v.Control.IsOutdated() {
 		return nil

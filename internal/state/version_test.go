@@ -40,7 +40,8 @@ func TestOlderBuildDoesNotApplyAnUpgrade(t *testing.T) {
 			{Mirror: &replication.ChangeBatch{Changes: []replication.Change{{}, {FeatureVersion: number}}}},
 		} {
 			err := state.DecodeCommand(codec.V2, state.EncodeCommand(codec.V2, command), &state.Command{})
-			requireEqual(t, "refusal", err != nil && strings.Contains(err.Error(), "upgrade this process"), number > version.Current)
+			requireEqual(t, "refusal", err != nil && strings.Contains(err.Error(), "upgrade this process"),
+				number > version.Current)
 		}
 	}
 }
@@ -55,7 +56,7 @@ func TestRestartUpgradesOutdatedClustersInEitherOrder(t *testing.T) {
 		s := newTestSite(t)
 		s.source.requireApply(s.newGrant())
 		s.source.advanceLeaseClock(time.Second)
-		s.source.JumpRevision(1e8)
+		s.source.BumpRevision(1e8)
 		if isStandbyRestarted {
 			s.target.applyRestart(state.RestartCommand{})
 			requireEqual(t, "the standby's IsOutdated", s.target.getView().Control.IsOutdated(), false)
@@ -74,7 +75,7 @@ func TestRestartLeavesARollingUpgradeAtItsVersion(t *testing.T) {
 	requireEqual(t, "the restart's Upgrade", s.source.getView().GetRestartUpgrade(), nil)
 }
 
-// See journal/bug-standby-reads-uncertain-revision.md.
+// See journal/bugs/bug-standby-reads-uncertain-revision.md.
 func TestTakeoverKeepsARevisionOfOutdatedDataUncertain(t *testing.T) {
 	s := newTestSite(t)
 	s.target.applyRestart(state.RestartCommand{})
@@ -88,7 +89,7 @@ func TestTakeoverKeepsARevisionOfOutdatedDataUncertain(t *testing.T) {
 	requireEqual(t, "a read after the takeover is compacted", s.target.isReadCompacted(revision), true)
 }
 
-// See journal/bug-restored-tail-erases-writes.md.
+// See journal/bugs/bug-restored-tail-erases-writes.md.
 func TestSeedKeepsWritesThatAnOutdatedBackupLacks(t *testing.T) {
 	s := newTestSite(t)
 	backup, firstUncertain := s.source.Capture(), s.source.getView().Position.Revision+1
@@ -101,7 +102,9 @@ func TestSeedKeepsWritesThatAnOutdatedBackupLacks(t *testing.T) {
 	s.source.applyRestart(state.RestartCommand{FirstUncertain: firstUncertain})
 	s.target.applyRestart(state.RestartCommand{})
 	s.source.requireApply(state.Command{Control: &replication.Command{OpenLink: s.newSeedCommand(2)}})
-	requireCode(t, s.target.Apply(&state.Command{Control: &replication.Command{BeginSeed: s.source.getStatus().GetSeedCommand()}}), kv.CodeRefused)
+	requireCode(t,
+		s.target.Apply(&state.Command{Control: &replication.Command{BeginSeed: s.source.getStatus().GetSeedCommand()}}),
+		kv.CodeRefused)
 }
 
 func TestInitAndLossyTakeoverRaiseTheVersionInTheirOwnEntry(t *testing.T) {
@@ -111,13 +114,16 @@ func TestInitAndLossyTakeoverRaiseTheVersionInTheirOwnEntry(t *testing.T) {
 		return machine.GetView(state.PeerState{})
 	}
 	initialize := &replication.Command{Init: &replication.InitCommand{Keyspace: 7}}
-	requireEqual(t, "the version", apply(state.NewStandby("a"), initialize, version.Current).Control.GetFeatureVersion(), version.Current)
+	requireEqual(t, "the version",
+		apply(state.NewStandby("a"), initialize, version.Current).Control.GetFeatureVersion(), version.Current)
 	// A node of v0.2.0 would ignore the Upgrade.
 	mixed := state.NewStandby("a")
 	requireEqual(t, "IsOutdated", apply(mixed, initialize, version.Version3).Control.IsOutdated(), true)
 
 	to := replication.Configuration{Epoch: 9, Primary: "a"}
-	takeover := &replication.Command{Transition: &replication.Transition{Kind: replication.Takeover, To: to, LongestTTL: time.Second}}
+	takeover := &replication.Command{
+		Transition: &replication.Transition{Kind: replication.Takeover, To: to, LongestTTL: time.Second},
+	}
 	requireEqual(t, "locks are delayed", apply(mixed, takeover, 0).Control.LockDelayEnd > 0, true)
 }
 
@@ -130,11 +136,16 @@ func TestWriteThatExaminesMillionsOfKeysIsRefusedFromVersion4(t *testing.T) {
 	}
 	compare := kv.Compare{Keys: kv.KeyRange{Key: []byte("/k/"), End: []byte("/k0")}, Field: kv.FieldVersion, Number: 1}
 	applyWrite := func(compareCount int) state.Result {
-		txn := &kv.TxnRequest{If: slices.Repeat([]kv.Compare{compare}, compareCount), Then: []kv.Op{{Put: &kv.PutRequest{Key: []byte("/other")}}}}
+		txn := &kv.TxnRequest{
+			If:   slices.Repeat([]kv.Compare{compare}, compareCount),
+			Then: []kv.Op{{Put: &kv.PutRequest{Key: []byte("/other")}}},
+		}
 		return s.source.Apply(new(s.newWrite(kv.Request{Op: kv.Op{Txn: txn}})))
 	}
 	requireEqual(t, "error before version 4", applyWrite(compareCount).Error, nil)
-	s.source.requireApply(state.Command{Upgrade: &state.Upgrade{Version: version.Version4, SeedID: s.source.getView().Control.Link.SeedID}})
+	s.source.requireApply(state.Command{
+		Upgrade: &state.Upgrade{Version: version.Version4, SeedID: s.source.getView().Control.Link.SeedID},
+	})
 	requireCode(t, applyWrite(compareCount), kv.CodeReplyTooLarge)
 	requireEqual(t, "error at the limit", applyWrite(compareCount-1).Error, nil)
 }

@@ -20,11 +20,12 @@ type View struct {
 	ExpiredLeaseCount int64
 	LeaseDeferral     lease.Deferral
 	RetainedBytes     int64
-	// ProducedBytes sums what each change that this replica has made would add to RetainedBytes, with or without a link.
+	// ProducedBytes sums what each change that this replica has made would add to RetainedBytes, with or without a
+	// link.
 	ProducedBytes int64
 	// DatabaseBytes is the size that Command.MaxDatabaseBytes limits.
 	DatabaseBytes int64
-	// Keys may be ahead of Position: read it only at GetReleased's revision.
+	// Keys may be ahead of Position: read it only at GetVisible's revision.
 	Keys *mvcc.Store
 	// PinnedSeed is the image that OpenLink pinned, or nil.
 	PinnedSeed *Image
@@ -53,28 +54,31 @@ type PeerState struct {
 // RecordAcknowledgement notes a position of the other cluster, in any order of arrival.
 func (p *PeerState) RecordAcknowledgement(next replication.Acknowledgement) {
 	current := &p.Acknowledgement
-	if next.SeedID > current.SeedID || next.SeedID == current.SeedID && next.Position.Sequence > current.Position.Sequence {
+	if next.SeedID > current.SeedID ||
+		next.SeedID == current.SeedID && next.Position.Sequence > current.Position.Sequence {
 		*current = next
 	}
 }
 
 // RecordConfirmation notes a reply to Confirm.
 func (p *PeerState) RecordConfirmation(confirmation replication.Confirmation) {
-	// A restored cluster continues on a new branch, from a lower sequence. p.matched stays, because it has been released.
+	// A restored cluster continues on a new branch, from a lower sequence. p.matched stays, because it has become
+	// visible.
 	if confirmation.Branch.ID != p.Confirmation.Branch.ID {
 		p.Acknowledgement, p.deferred = replication.Acknowledgement{}, replication.Acknowledgement{}
 	}
 	p.Confirmation = confirmation
 	if holdsStream(&confirmation) {
 		p.RecordAcknowledgement(replication.Acknowledgement{
-			SeedID: confirmation.SeedID, Epoch: confirmation.Configuration.Epoch, Position: confirmation.Position, Digest: confirmation.Digest,
+			SeedID: confirmation.SeedID, Epoch: confirmation.Configuration.Epoch, Position: confirmation.Position,
+			Digest: confirmation.Digest,
 		})
 	}
 }
 
 func holdsStream(confirmation *replication.Confirmation) bool {
 	link := replication.Link{State: confirmation.LinkState}
-	return confirmation.Phase == replication.PhaseReady && !confirmation.IsUnproven && link.IsRetaining()
+	return confirmation.Phase == replication.PhaseReady && !confirmation.IsUnverified && link.IsRetaining()
 }
 
 // matchAcknowledgements advances peer.matched.
@@ -84,7 +88,8 @@ func (m *Machine) matchAcknowledgements(peer *PeerState) {
 	if seedID != peer.seedID && peer.seedID != 0 {
 		*peer = PeerState{Confirmation: peer.Confirmation}
 	}
-	if peer.seedID = seedID; peer.Acknowledgement.SeedID != seedID {
+	peer.seedID = seedID
+	if peer.Acknowledgement.SeedID != seedID {
 		peer.Acknowledgement = replication.Acknowledgement{}
 	}
 	for _, next := range [...]replication.Acknowledgement{peer.deferred, peer.Acknowledgement} {
@@ -117,7 +122,7 @@ func (v *View) IsPrimary() bool { return v.Control.IsPrimary(v.Name) && !v.IsSup
 
 // IsAuthoritative reports whether the cluster's own log holds every acknowledged
 // write and no other cluster can take authority from it.
-func (v *View) IsAuthoritative() bool { return v.IsPrimary() && !v.Local.Gated }
+func (v *View) IsAuthoritative() bool { return v.IsPrimary() && !v.Local.NeedsAcknowledgement }
 
 // NeedsTicks reports whether the cluster's leader should advance the lease clock.
 func (v *View) NeedsTicks() bool {
@@ -127,7 +132,8 @@ func (v *View) NeedsTicks() bool {
 // GetClockSample returns the input of lease.Grace.
 func (v *View) GetClockSample() lease.ClockSample {
 	return lease.ClockSample{
-		Clock: v.LeaseClock, Branch: v.Control.Lineage.GetCurrent(), HasLeases: v.LeaseCount > 0, IsUnproven: v.Control.IsUnproven(),
+		Clock: v.LeaseClock, Branch: v.Control.Lineage.GetCurrent(), HasLeases: v.LeaseCount > 0,
+		IsUnverified: v.Control.IsUnverified(),
 	}
 }
 
@@ -143,7 +149,8 @@ func (v *View) SharesStream(confirmation *replication.Confirmation) bool {
 // send this one another change: after a forced rollback, a broken link, a fork or retire.
 func (v *View) IsSuperseded() bool {
 	peer, own := &v.Peer.Confirmation, v.Control.Configuration
-	return peer.Phase == replication.PhaseReady && !peer.IsUnproven && peer.Configuration.Primary != v.Name && own.Mode != replication.ModeStandalone &&
+	return peer.Phase == replication.PhaseReady && !peer.IsUnverified && peer.Configuration.Primary != v.Name &&
+		own.Mode != replication.ModeStandalone &&
 		peer.Configuration.Epoch >= own.Epoch && peer.SeedID >= v.Control.Link.SeedID && !v.SharesStream(peer)
 }
 
@@ -164,53 +171,54 @@ func (v *View) getAcknowledgedPosition(acknowledgement *replication.Acknowledgem
 	return maxPosition(v.Local.Acknowledged, acknowledgement.Position)
 }
 
-// GetReleased returns the last position that clients may see. A forced rollback
+// GetVisible returns the last position that clients may see. A forced rollback
 // can discard changes after it, and never one up to it.
-func (v *View) GetReleased() replication.Position {
-	if !v.Local.Gated {
-		return getProvenPosition(&v.Control, v.Position)
+func (v *View) GetVisible() replication.Position {
+	if !v.Local.NeedsAcknowledgement {
+		return getVerifiedPosition(&v.Control, v.Position)
 	}
-	return minPosition(getProvenPosition(&v.Control, v.Position), maxPosition(v.Local.GateFloor, v.getSharedPosition()))
+	return minPosition(getVerifiedPosition(&v.Control, v.Position),
+		maxPosition(v.Local.SyncLowerBound, v.getSharedPosition()))
 }
 
-// Release says whether a Result may leave the cluster.
-type Release uint8
+// Visibility says whether a Result may leave the cluster.
+type Visibility uint8
 
 // The states of a result.
 const (
-	ReleasePending Release = iota
-	ReleaseDone
-	// ReleaseAbandoned means that this copy will never release the result: a forced rollback may have discarded it.
-	ReleaseAbandoned
+	VisibilityPending Visibility = iota
+	VisibilityDone
+	// VisibilityAbandoned means that this copy will never expose the result: a forced rollback may have discarded it.
+	VisibilityAbandoned
 )
 
-// GetRelease returns the state of a result that this node has applied.
-func (v *View) GetRelease(result Result) Release {
+// GetVisibility returns the state of a result that this node has applied.
+func (v *View) GetVisibility(result Result) Visibility {
 	switch {
 	case !v.IsReady() || v.Local.Origin != result.Origin:
-		return ReleaseAbandoned
-	case v.GetReleased().Sequence >= result.Sequence:
-		return ReleaseDone
+		return VisibilityAbandoned
+	case v.GetVisible().Sequence >= result.Sequence:
+		return VisibilityDone
 	case v.IsSuperseded():
-		return ReleaseAbandoned
+		return VisibilityAbandoned
 	}
-	return ReleasePending
+	return VisibilityPending
 }
 
-// GetCompaction returns the compaction revision at the released position.
+// GetCompaction returns the compaction revision at the visible position.
 func (v *View) GetCompaction() kv.Revision {
-	for _, gated := range v.Local.GatedCompactions {
-		if gated.Sequence > v.GetReleased().Sequence {
-			return gated.Previous
+	for _, unacknowledged := range v.Local.UnacknowledgedCompactions {
+		if unacknowledged.Sequence > v.GetVisible().Sequence {
+			return unacknowledged.Previous
 		}
 	}
 	return v.compaction
 }
 
-// GetTrimLimit returns the highest revision that may become the history floor.
+// GetTrimLimit returns the highest revision that may become the history lower bound.
 // The other cluster's watches fall back to this one from its position.
 func (v *View) GetTrimLimit() kv.Revision {
-	limit := min(v.GetCompaction()-1, v.GetReleased().Revision)
+	limit := min(v.GetCompaction()-1, v.GetVisible().Revision)
 	if v.Control.Link.IsRetaining() {
 		limit = min(limit, v.Local.Acknowledged.Revision)
 	}
@@ -220,7 +228,8 @@ func (v *View) GetTrimLimit() kv.Revision {
 // GetPendingAcknowledgement returns the acknowledgement that the leader should log, or nil.
 func (v *View) GetPendingAcknowledgement() *replication.Acknowledgement {
 	seedID, position := v.Peer.Acknowledgement.SeedID, v.getSharedPosition()
-	if !followsSeed(&v.Control, seedID) || position == v.Local.Acknowledged && v.Control.Link.State == replication.LinkFollowing {
+	if !followsSeed(&v.Control, seedID) ||
+		position == v.Local.Acknowledged && v.Control.Link.State == replication.LinkFollowing {
 		return nil
 	}
 	return &replication.Acknowledgement{SeedID: seedID, Position: position}
@@ -237,7 +246,8 @@ func (v *View) GetConfirmation() *replication.Confirmation {
 	return &replication.Confirmation{
 		Phase: v.Control.Phase, Configuration: v.Control.Configuration,
 		LinkState: v.Control.Link.State, SeedID: v.Control.Link.SeedID, Position: v.Position,
-		Digest: v.Digest, Keyspace: v.Control.Link.Keyspace, Branch: v.Control.Lineage.GetCurrent(), IsUnproven: v.Control.IsUnproven(),
+		Digest: v.Digest, Keyspace: v.Control.Link.Keyspace, Branch: v.Control.Lineage.GetCurrent(),
+		IsUnverified: v.Control.IsUnverified(),
 	}
 }
 
@@ -246,7 +256,9 @@ func (v *View) GetAcknowledgement(seedID replication.SeedID) (*replication.Ackno
 	if err := checkStandby(v.Name, &v.Control, seedID); err != nil {
 		return nil, err
 	}
-	return &replication.Acknowledgement{SeedID: seedID, Epoch: v.Control.Configuration.Epoch, Position: v.Position, Digest: v.Digest}, nil
+	return &replication.Acknowledgement{
+		SeedID: seedID, Epoch: v.Control.Configuration.Epoch, Position: v.Position, Digest: v.Digest,
+	}, nil
 }
 
 // ReadChanges returns about maxBytes of the retained changes that request asks for.
@@ -259,7 +271,10 @@ func (v *View) ReadChanges(request *replication.ReadChangesRequest, maxBytes int
 	if err != nil {
 		return nil, err
 	}
-	batch := &replication.ChangeBatch{SeedID: request.SeedID, Changes: changes, Gated: v.Local.Gated, Previous: previous}
+	batch := &replication.ChangeBatch{
+		SeedID: request.SeedID, Changes: changes, NeedsAcknowledgement: v.Local.NeedsAcknowledgement,
+		Previous: previous,
+	}
 	if count := len(batch.Changes); count > 0 {
 		if gap := v.Keys.FindUncertainGap(batch.Changes[count-1].Position.Revision); gap.To != 0 {
 			batch.NextGap = new(gap)
@@ -268,7 +283,7 @@ func (v *View) ReadChanges(request *replication.ReadChangesRequest, maxBytes int
 	return batch, nil
 }
 
-// GetReadSequence returns the sequence that must be released here before a
+// GetReadSequence returns the sequence that must be visible here before a
 // linearizable read, or false if this cluster's copy cannot answer it.
 // The confirmation must have been requested after the read arrived. So must a
 // read barrier that precedes the view, unless IsSoleAuthority(confirmation).
@@ -290,15 +305,16 @@ func (v *View) IsSoleAuthority(confirmation *replication.Confirmation) bool {
 	return confirmation.Configuration.Primary != v.Name && confirmation.Configuration.Mode == replication.ModeAsync
 }
 
-// Read answers a read-only Op or a RevisionRequest at the released position.
+// Read answers a read-only Op or a RevisionRequest at the visible position.
 // onProgress is that of mvcc.Store.ReadWithin.
 func (v *View) Read(request *kv.Request, onProgress func() error) (*kv.Response, error) {
-	response := &kv.Response{Revision: v.GetReleased().Revision}
+	response := &kv.Response{Revision: v.GetVisible().Revision}
 	if request.GetRevision != nil {
 		return response, nil
 	}
 	var err error
-	if response.Result, err = v.Keys.ReadWithin(&request.Op, response.Revision, v.GetCompaction(), request.GetMaxReplyBytes(), onProgress); err != nil {
+	if response.Result, err = v.Keys.ReadWithin(&request.Op, response.Revision, v.GetCompaction(),
+		request.GetMaxReplyBytes(), onProgress); err != nil {
 		return nil, err
 	}
 	return response, nil

@@ -22,7 +22,8 @@ func TestRangesAtAnOldRevisionAreChargedFromVersion3(t *testing.T) {
 		s := newLargeSiteAtVersion(t, 1<<30, number)
 		s.fillKeys(3000, 8, 0)
 		ranges := slices.Repeat([]kv.Op{{Range: &kv.RangeRequest{Keys: kv.Prefix("k"), Revision: 1}}}, 64)
-		ops := append(slices.Repeat([]kv.Op{{Txn: &kv.TxnRequest{Then: ranges}}}, 63), kv.Op{Put: &kv.PutRequest{Key: []byte("effect")}})
+		ops := append(slices.Repeat([]kv.Op{{Txn: &kv.TxnRequest{Then: ranges}}}, 63),
+			kv.Op{Put: &kv.PutRequest{Key: []byte("effect")}})
 		command := s.newWrite(kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{Then: ops}}})
 		if number == version.Version2 {
 			s.source.requireApply(command)
@@ -35,7 +36,8 @@ func TestRangesAtAnOldRevisionAreChargedFromVersion3(t *testing.T) {
 // newEmptyRanges returns a write whose reply has 3,600 results and no key.
 func (s *testSite) newEmptyRanges() state.Command {
 	ranges := slices.Repeat([]kv.Op{{Range: &kv.RangeRequest{Keys: kv.SingleKey("a key that does not exist")}}}, 60)
-	ops := append(slices.Repeat([]kv.Op{{Txn: &kv.TxnRequest{Then: ranges}}}, 60), kv.Op{Put: &kv.PutRequest{Key: []byte("effect")}})
+	ops := append(slices.Repeat([]kv.Op{{Txn: &kv.TxnRequest{Then: ranges}}}, 60),
+		kv.Op{Put: &kv.PutRequest{Key: []byte("effect")}})
 	return s.newWrite(kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{Then: ops}}})
 }
 
@@ -56,7 +58,9 @@ func TestRetentionCountsAllThatAChangeHolds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			// The replay of an older log must not break a link that held.
-			for number, expected := range map[version.Number]replication.LinkState{version.Version2: replication.LinkFollowing, version.Version3: replication.LinkBroken} {
+			for number, expected := range map[version.Number]replication.LinkState{
+				version.Version2: replication.LinkFollowing, version.Version3: replication.LinkBroken,
+			} {
 				s := newLargeSiteAtVersion(t, 1<<20, number)
 				s.source.requireApply(s.newPut("large", strings.Repeat("v", 128<<10)))
 				for range 12 {

@@ -12,8 +12,8 @@ func (m *Machine) applyWrites(command *Command) (*replication.WriteResults, *kv.
 		return nil, err
 	}
 	single, results := *command, make([]replication.WriteResult, len(command.Writes))
-	for index, write := range command.Writes {
-		single.Request = write
+	for index := range visitRequests(m.keys, command.Writes) {
+		single.Request = command.Writes[index]
 		results[index].Response, results[index].Error = m.applyRequest(&single)
 	}
 	return &replication.WriteResults{Results: results}, nil

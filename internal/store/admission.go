@@ -15,7 +15,9 @@ import (
 )
 
 // dispatch executes request once it is admitted. A renewal does not wait for that.
-func (n *Node) dispatch(ctx context.Context, request *kv.Request, senderEpoch replication.Epoch) (response *kv.Response, err error) {
+func (n *Node) dispatch(
+	ctx context.Context, request *kv.Request, senderEpoch replication.Epoch,
+) (response *kv.Response, err error) {
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
@@ -38,7 +40,8 @@ func (n *Node) dispatch(ctx context.Context, request *kv.Request, senderEpoch re
 	isWrite := request.IsWrite()
 	// Stock etcd clients name no group, and have one share whether they use this node or a gateway.
 	arrivedAt := time.Now()
-	permit, err := n.admission.Acquire(ctx, cmp.Or(request.Group, kv.GatewayGroup), getClass(isWrite, request.Monotonic, senderEpoch != serving.LocalOrigin), request.GetSize())
+	permit, err := n.admission.Acquire(ctx, cmp.Or(request.Group, kv.GatewayGroup),
+		getClass(request, senderEpoch != serving.LocalOrigin), request.GetSize())
 	if err != nil {
 		return nil, err
 	}
@@ -58,16 +61,18 @@ func (n *Node) dispatch(ctx context.Context, request *kv.Request, senderEpoch re
 	return response, err
 }
 
-func getClass(isWrite, isMonotonic, isForwarded bool) admission.Class {
-	switch {
+func getClass(request *kv.Request, isForwarded bool) admission.Class {
+	switch isWrite := request.IsWrite(); {
 	case isWrite && isForwarded:
 		return admission.ForwardedWrite
 	case isWrite:
 		return admission.Write
 	case isForwarded:
 		return admission.ForwardedRead
-	case isMonotonic:
+	case request.Monotonic:
 		return admission.MonotonicRead
+	case request.IsDeferred:
+		return admission.DeferredRead
 	}
 	return admission.Read
 }
@@ -81,7 +86,9 @@ func (n *Node) fillGroups(status *replication.Status) {
 		if load.ShedCount == 0 && load.QueueDelay == 0 {
 			continue
 		}
-		index, found := slices.BinarySearchFunc(groups, name, func(group replication.GroupClients, name string) int { return strings.Compare(group.Group, name) })
+		index, found := slices.BinarySearchFunc(groups, name, func(group replication.GroupClients, name string) int {
+			return strings.Compare(group.Group, name)
+		})
 		if !found {
 			groups = slices.Insert(groups, index, replication.GroupClients{Group: name})
 		}

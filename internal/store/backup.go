@@ -25,7 +25,7 @@ const (
 	// backupIdleTimeout ends a backup whose caller has gone, and maxBackupDuration one whose caller is too slow.
 	backupIdleTimeout = 15 * time.Second
 	maxBackupDuration = time.Hour
-	// backupCaptureTimeout bounds the wait for a quorum and for the release of the captured position.
+	// backupCaptureTimeout bounds the wait for a quorum and for the visibility of the captured position.
 	backupCaptureTimeout = 10 * time.Second
 )
 
@@ -50,7 +50,9 @@ type backupStream struct {
 }
 
 // ReadBackup implements replication.BackupSource.
-func (n *Node) ReadBackup(ctx context.Context, request *replication.ReadBackupRequest) (*replication.BackupBlock, error) {
+func (n *Node) ReadBackup(
+	ctx context.Context, request *replication.ReadBackupRequest,
+) (*replication.BackupBlock, error) {
 	stream, err := n.backups.findStream(request, n.config.Name, n.writeBackup)
 	if err != nil {
 		return nil, err
@@ -64,17 +66,21 @@ func (n *Node) ReadBackup(ctx context.Context, request *replication.ReadBackupRe
 }
 
 // findStream begins a stream of write's output if request is the first of its backup.
-func (t *backupTable) findStream(request *replication.ReadBackupRequest, node string, write func(context.Context, io.Writer) error) (*backupStream, error) {
+func (t *backupTable) findStream(
+	request *replication.ReadBackupRequest, node string, write func(context.Context, io.Writer) error,
+) (*backupStream, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch stream := t.streams[request.ID]; {
 	case stream != nil:
 		return stream, nil
 	case request.Offset != 0 || request.IsCancelled:
-		return nil, kv.NewError(kv.CodeRefused, "node %s has ended the backup: it has restarted, or the backup was not read for %v, or took over %v",
+		return nil, kv.NewError(kv.CodeRefused,
+			"node %s has ended the backup: it has restarted, or the backup was not read for %v, or took over %v",
 			node, backupIdleTimeout, maxBackupDuration)
 	case len(t.streams) >= maxBackupCount:
-		return nil, kv.NewError(kv.CodeLimitExceeded, "node %s is already writing its limit of %d backups", node, maxBackupCount)
+		return nil, kv.NewError(kv.CodeLimitExceeded, "node %s is already writing its limit of %d backups", node,
+			maxBackupCount)
 	}
 	stream := &backupStream{}
 	stream.ctx, stream.cancel = context.WithTimeout(context.Background(), maxBackupDuration)
@@ -139,7 +145,7 @@ func (yield blockWriter) Write(data []byte) (int, error) {
 
 // writeBackup writes blocks of about replication.PageBytes to output, at the pace of a seed.
 func (n *Node) writeBackup(ctx context.Context, output io.Writer) error {
-	image, capturedAt, err := n.captureReleased(ctx)
+	image, capturedAt, err := n.captureVisible(ctx)
 	if err != nil {
 		return err
 	}
@@ -154,16 +160,19 @@ func (n *Node) writeBackup(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	n.backups.completedAt.Store(metadata.UnixMicroseconds)
-	n.config.Logger.Info("wrote a backup", "revision", image.Header.Position.Revision, "duration", time.Since(capturedAt))
+	n.config.Logger.Info("wrote a backup", "revision", image.Header.Position.Revision, "duration",
+		time.Since(capturedAt))
 	return nil
 }
 
-// captureReleased returns an image at a released position that includes every write acknowledged before the call.
-func (n *Node) captureReleased(ctx context.Context) (_ *state.Image, capturedAt time.Time, err error) {
+// captureVisible returns an image at a visible position that includes every write acknowledged before the call.
+func (n *Node) captureVisible(ctx context.Context) (_ *state.Image, capturedAt time.Time, err error) {
 	ctx, cancel := context.WithTimeout(ctx, backupCaptureTimeout)
 	defer cancel()
 	newError := func(cause error) error {
-		return kv.NewError(kv.CodeUnavailable, "node %s cannot confirm that its copy is current; try a gateway or a node of the primary: %v", n.config.Name, cause)
+		return kv.NewError(kv.CodeUnavailable,
+			"node %s cannot confirm that its copy is current; try a gateway or a node of the primary: %v",
+			n.config.Name, cause)
 	}
 	origin := n.current.Load().Local.Origin
 	if err := n.waitUntilCurrent(ctx, origin); err != nil {
@@ -174,7 +183,7 @@ func (n *Node) captureReleased(ctx context.Context) (_ *state.Image, capturedAt 
 	n.mutex.Unlock()
 	err = errRoleChanged
 	if image.Header.Control.IsUsable() {
-		err = n.waitUntilReleased(ctx, state.Result{Sequence: image.Header.Position.Sequence, Origin: origin})
+		err = n.waitUntilVisible(ctx, state.Result{Sequence: image.Header.Position.Sequence, Origin: origin})
 	}
 	if err != nil {
 		image.Release()
@@ -204,7 +213,7 @@ func (n *Node) waitUntilCurrent(ctx context.Context, origin replication.SeedID) 
 	if !isShared {
 		return errors.New("it does not follow the other cluster")
 	}
-	return n.waitUntilReleased(ctx, state.Result{Sequence: sequence, Origin: origin})
+	return n.waitUntilVisible(ctx, state.Result{Sequence: sequence, Origin: origin})
 }
 
 // backupPace limits a backup to a page in headroom.PageInterval, and to half of a thread.
@@ -226,7 +235,8 @@ func (p *backupPace) pause() error {
 
 func (p *backupPace) Write(data []byte) (int, error) {
 	wakeup.Sleep(p.ctx, time.Until(p.nextWriteAt))
-	p.nextWriteAt = time.Now().Add(p.getShare().StretchInterval(headroom.PageInterval * time.Duration(len(data)) / replication.PageBytes))
+	p.nextWriteAt = time.Now().Add(
+		p.getShare().StretchInterval(headroom.PageInterval * time.Duration(len(data)) / replication.PageBytes))
 	defer func() { p.sliceStart = time.Now() }()
 	return p.output.Write(data)
 }

@@ -17,7 +17,7 @@ import (
 type ReplayedDirectory struct {
 	Cluster kv.ClusterName
 	Image   *state.Image
-	// Certain is the part of the image's history that the directory proves to be committed and released.
+	// Certain is the part of the image's history that the directory proves to be committed and visible.
 	Certain replication.History
 }
 
@@ -33,7 +33,9 @@ func ReplayDirectory(ctx context.Context, diskStore *disk.Store) (*ReplayedDirec
 	}
 	name := kv.ClusterName(stored.Cluster)
 	if name == "" {
-		return nil, errors.New("it names no cluster: it is empty, or of a release before v0.2.0, whose nodes must first start with this one")
+		return nil,
+			errors.New("it names no cluster: it is empty, or of a release before v0.2.0, whose nodes must first " +
+				"start with this one")
 	}
 	machine := state.NewStandby(name)
 	if len(stored.Checkpoint.Data) > 0 {
@@ -45,26 +47,31 @@ func ReplayDirectory(ctx context.Context, diskStore *disk.Store) (*ReplayedDirec
 		return nil, err
 	}
 	committed := machine.GetView(state.PeerState{})
-	if machine, err = replayCommands(ctx, diskStore, machine, stored.Unproven); err != nil {
+	if machine, err = replayCommands(ctx, diskStore, machine, stored.Unverified); err != nil {
 		return nil, err
 	}
 	last := machine.GetView(state.PeerState{})
 	if !last.Control.HoldsCopy() {
 		return nil, fmt.Errorf("it holds no copy of a keyspace: cluster %s is %s", name, last.Control.Phase)
 	}
-	// The committed state says nothing about a copy that an unproven entry has replaced, so every revision is then uncertain.
+	// The committed state says nothing about a copy that an unverified entry has replaced, so every revision is then
+	// uncertain.
 	if last.Local.Origin != committed.Local.Origin {
 		committed = state.NewStandby(name).GetView(state.PeerState{})
 	}
-	certain := committed.Control.GetCopy(replication.Fingerprint{Position: committed.Position, Digest: committed.Digest}, committed.GetReleased()).History
-	if released := last.GetReleased(); released.Sequence < certain.Position.Sequence {
-		certain.Position, certain.Digest = released, 0
+	certain := committed.Control.GetCopy(replication.Fingerprint{
+		Position: committed.Position, Digest: committed.Digest,
+	}, committed.GetVisible()).History
+	if visible := last.GetVisible(); visible.Sequence < certain.Position.Sequence {
+		certain.Position, certain.Digest = visible, 0
 	}
 	return &ReplayedDirectory{Cluster: name, Image: machine.Capture(), Certain: certain}, nil
 }
 
 // replayCommands returns machine, or the one that a seed has replaced it with.
-func replayCommands(ctx context.Context, diskStore *disk.Store, machine *state.Machine, commands [][]byte) (*state.Machine, error) {
+func replayCommands(
+	ctx context.Context, diskStore *disk.Store, machine *state.Machine, commands [][]byte,
+) (*state.Machine, error) {
 	for _, encoded := range commands {
 		var command state.Command
 		if err := errors.Join(state.DecodeCommand(diskStore.Format(), encoded, &command), ctx.Err()); err != nil {

@@ -16,7 +16,8 @@ func (n *Node) Restore(ctx context.Context, request *replication.RestoreRequest)
 	switch {
 	case request.Begin != 0:
 		if n.raft.GetSupportedVersion() < version.Version4 {
-			return nil, kv.NewError(kv.CodeUnavailable, "a restore needs every node of cluster %s running, with feature version %d or later",
+			return nil, kv.NewError(kv.CodeUnavailable,
+				"a restore needs every node of cluster %s running, with feature version %d or later",
 				n.config.Cluster, version.Version4)
 		}
 		begin := &replication.SeedCommand{Link: replication.Link{SeedID: request.Begin}, IsRestore: true}
@@ -32,8 +33,10 @@ func (n *Node) Restore(ctx context.Context, request *replication.RestoreRequest)
 	case request.Complete != 0:
 		return n.completeRestore(ctx, request.Complete)
 	case request.Fence != nil:
-		if request.Fence.Configuration.Primary == n.config.Cluster && n.current.Load().Control.Phase != replication.PhaseFenced {
-			return nil, kv.NewError(kv.CodeRefused, "cluster %s is the primary, which a restore does not fence", n.config.Cluster)
+		if request.Fence.Configuration.Primary == n.config.Cluster &&
+			n.current.Load().Control.Phase != replication.PhaseFenced {
+			return nil, kv.NewError(kv.CodeRefused, "cluster %s is the primary, which a restore does not fence",
+				n.config.Cluster)
 		}
 		return n.Execute(ctx, &replication.Command{Fence: request.Fence})
 	}
@@ -44,7 +47,8 @@ func (n *Node) completeRestore(ctx context.Context, seedID replication.SeedID) (
 	if v := n.current.Load(); v.Control.IsRestoring() && v.CanCompleteSeed(seedID, n.seed.getProgress()) {
 		complete := &replication.SeedCommand{Link: replication.Link{SeedID: seedID}}
 		// The command's result is a refusal in any case, because the installed image has no link.
-		if _, err := n.commit(ctx, state.Command{Control: &replication.Command{CompleteSeed: complete}}, nil); err != nil {
+		if _, err := n.commit(ctx, state.Command{Control: &replication.Command{CompleteSeed: complete}},
+			nil); err != nil {
 			return nil, err
 		}
 	}

@@ -49,8 +49,12 @@ func (c *testCluster) requireBackup() *backup.Archive {
 }
 
 // restore loads archive into c. other is the site's other cluster, or nil.
-func (c *testCluster) restore(archive *backup.Archive, options backup.Options, other *testCluster) (*replication.Status, error) {
-	site := backup.Site{Own: cluster.New(c.address, nil), Other: cluster.New(cluster.Address{}, nil), AnswerTimeout: testTimeout}
+func (c *testCluster) restore(
+	archive *backup.Archive, options backup.Options, other *testCluster,
+) (*replication.Status, error) {
+	site := backup.Site{
+		Own: cluster.New(c.address, nil), Other: cluster.New(cluster.Address{}, nil), AnswerTimeout: testTimeout,
+	}
 	if other != nil {
 		site.Other, options.Other = cluster.New(other.address, nil), other.name
 	}
@@ -73,7 +77,9 @@ func (c *testCluster) requireRestore(archive *backup.Archive, options backup.Opt
 
 func (c *testCluster) listKeys(revision kv.Revision) []kv.KeyValue {
 	c.t.Helper()
-	return c.do(&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.Prefix(""), Revision: revision}}}).Result.Range.KVs
+	return c.do(&kv.Request{
+		Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.Prefix(""), Revision: revision}},
+	}).Result.Range.KVs
 }
 
 func (c *testCluster) putWithNewLease(key string) kv.Lease {
@@ -93,7 +99,8 @@ func TestImportKeepsEveryRevisionAndLease(t *testing.T) {
 		original.do(newPut(fmt.Sprint("key-", index%5), strings.Repeat("v", 400_000)+fmt.Sprint(index)))
 	}
 	original.do(&kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{
-		newPut("key-0", strings.Repeat("a", 700_000)).Op, newPut("key-1", strings.Repeat("b", 700_000)).Op, newPut("key-2", "c").Op,
+		newPut("key-0", strings.Repeat("a", 700_000)).Op, newPut("key-1", strings.Repeat("b", 700_000)).Op,
+		newPut("key-2", "c").Op,
 	}}}})
 	write := newPut("last", "1")
 	write.ID, write.Floor = kv.RequestID{Writer: 9, Sequence: 1}, original.getStatus(0).Position.Revision
@@ -112,8 +119,11 @@ func TestImportKeepsEveryRevisionAndLease(t *testing.T) {
 			t.Fatalf("the keys differ at revision %d", revision)
 		}
 	}
-	inspected := imported.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: granted.ID, WithKeys: true}}).Leases[0]
-	if inspected.GrantID != granted.GrantID || inspected.GrantID == 0 || inspected.RemainingSeconds < 50 || len(inspected.Keys) != 1 {
+	inspected := imported.do(&kv.Request{
+		InspectLease: &kv.InspectLeaseRequest{ID: granted.ID, WithKeys: true},
+	}).Leases[0]
+	if inspected.GrantID != granted.GrantID || inspected.GrantID == 0 || inspected.RemainingSeconds < 50 ||
+		len(inspected.Keys) != 1 {
 		t.Errorf("the lease is %+v, expected %+v with its key and TTL", inspected, granted)
 	}
 	if _, err := imported.nodes[0].Do(imported.newContext(), write); !errors.Is(err, kv.ErrUnknownOutcome) {
@@ -138,8 +148,10 @@ func TestRestoreEndsLeasesHistoryAndRetries(t *testing.T) {
 	restored := startCluster(t, "site", codec.V1, true)
 	startedAt := kv.Revision(time.Now().UnixMicro())
 	status := restored.requireRestore(archive, backup.Options{})
-	if control := status.Control; status.Position.Revision < startedAt || !control.IsPrimary("site") || status.KeyCount != 1 || status.LeaseCount != 0 ||
-		control.Link.Keyspace != previous.Control.Link.Keyspace || control.Routes.Default.Epoch <= previous.Control.Routes.Default.Epoch {
+	if control := status.Control; status.Position.Revision < startedAt || !control.IsPrimary("site") ||
+		status.KeyCount != 1 || status.LeaseCount != 0 ||
+		control.Link.Keyspace != previous.Control.Link.Keyspace ||
+		control.Routes.Default.Epoch <= previous.Control.Routes.Default.Epoch {
 		t.Fatalf("the restored status is %+v", status)
 	}
 	for range 2 {
@@ -163,7 +175,8 @@ func TestRestoreEndsLeasesHistoryAndRetries(t *testing.T) {
 	if _, err := restored.restore(archive, backup.Options{}, nil); !errors.Is(err, backup.ErrRefused) {
 		t.Errorf("a second restore got %v, expected a refusal", err)
 	}
-	if _, err := restored.nodes[0].Restore(restored.newContext(), &replication.RestoreRequest{Begin: 1 << 60}); !errors.Is(err, kv.ErrRefused) {
+	if _, err := restored.nodes[0].Restore(restored.newContext(),
+		&replication.RestoreRequest{Begin: 1 << 60}); !errors.Is(err, kv.ErrRefused) {
 		t.Errorf("the node answered the beginning of a restore with %v, expected a refusal", err)
 	}
 }
@@ -175,15 +188,22 @@ func TestInterruptedRestoreIsRepeated(t *testing.T) {
 	archive := original.requireBackup()
 	restored := startCluster(t, "site", codec.V2, true)
 	const seedID = 1 << 50
-	header := &replication.Header{Control: replication.Control{Link: replication.Link{SeedID: seedID}}, HistoryFloor: 1}
-	firstChunk := &replication.SeedChunk{Chunk: replication.Chunk{Header: header}, Next: replication.SeedCursor{ChunkIndex: 1}}
-	for _, step := range []replication.RestoreRequest{{Begin: seedID}, {Stage: &replication.StageSeedRequest{SeedID: seedID, Chunk: firstChunk}}} {
+	header := &replication.Header{
+		Control: replication.Control{Link: replication.Link{SeedID: seedID}}, HistoryLowerBound: 1,
+	}
+	firstChunk := &replication.SeedChunk{
+		Chunk: replication.Chunk{Header: header}, Next: replication.SeedCursor{ChunkIndex: 1},
+	}
+	for _, step := range []replication.RestoreRequest{
+		{Begin: seedID}, {Stage: &replication.StageSeedRequest{SeedID: seedID, Chunk: firstChunk}},
+	} {
 		testsupport.WaitUntil(t, testTimeout, "the node accepts the step", func() bool {
 			_, err := restored.nodes[0].Restore(restored.newContext(), &step)
 			return err == nil
 		})
 	}
-	if _, err := restored.nodes[0].Restore(restored.newContext(), &replication.RestoreRequest{Complete: seedID}); !errors.Is(err, kv.ErrRefused) {
+	if _, err := restored.nodes[0].Restore(restored.newContext(),
+		&replication.RestoreRequest{Complete: seedID}); !errors.Is(err, kv.ErrRefused) {
 		t.Fatalf("completing a partial image got %v, expected a refusal", err)
 	}
 	restored.stopAll()
@@ -230,7 +250,10 @@ func TestUncommittedWritesOfDirectoryGetNewRevisions(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	if _, err := leader.Do(ctx, &kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{newPut("updated", "2").Op, newPut("created", "2").Op}}}}); err == nil {
+	if _, err := leader.Do(ctx,
+		&kv.Request{
+			Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{newPut("updated", "2").Op, newPut("created", "2").Op}}},
+		}); err == nil {
 		t.Fatal("a write was committed without a quorum")
 	}
 	original.stopAll()
@@ -263,29 +286,32 @@ func TestUncommittedWritesOfDirectoryGetNewRevisions(t *testing.T) {
 	if len(pairs) != 3 {
 		t.Fatalf("the restore has %d keys, expected 3", len(pairs))
 	}
-	if created, updated := pairs[1], pairs[2]; pairs[0].ModRevision != committed || updated.CreateRevision != committed+1 || string(updated.Value) != "2" ||
-		updated.ModRevision < startedAt || updated.ModRevision > revision || created.CreateRevision != updated.ModRevision || created.ModRevision != updated.ModRevision {
-		t.Errorf("the keys are %+v at revision %d, expected the last write between %d and that revision", pairs, revision, startedAt)
+	if created, updated := pairs[1], pairs[2]; pairs[0].ModRevision != committed ||
+		updated.CreateRevision != committed+1 || string(updated.Value) != "2" ||
+		updated.ModRevision < startedAt || updated.ModRevision > revision ||
+		created.CreateRevision != updated.ModRevision || created.ModRevision != updated.ModRevision {
+		t.Errorf("the keys are %+v at revision %d, expected the last write between %d and that revision", pairs,
+			revision, startedAt)
 	}
 }
 
-// A forced rollback would discard the unreleased write.
+// A forced rollback would discard the invisible write.
 func TestBackupWaitsForRelease(t *testing.T) {
 	s := startSite(t)
 	s.seed()
 	s.promote()
-	released := s.target.do(newPut("released", "1")).Revision
+	visible := s.target.do(newPut("visible", "1")).Revision
 	for _, c := range []*testCluster{s.source, s.target} {
-		if archive := c.requireBackup(); archive.Revision != released {
-			t.Fatalf("the backup of %s has revision %d, expected %d", c.name, archive.Revision, released)
+		if archive := c.requireBackup(); archive.Revision != visible {
+			t.Fatalf("the backup of %s has revision %d, expected %d", c.name, archive.Revision, visible)
 		}
 	}
 	s.stopBridge()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	go s.target.nodes[0].Do(ctx, newPut("unreleased", "1")) //nolint:errcheck // times out
-	if archive, err := s.target.saveBackup(ctx); err == nil && archive.Revision != released {
-		t.Fatalf("the backup has revision %d, but only %d is released", archive.Revision, released)
+	if archive, err := s.target.saveBackup(ctx); err == nil && archive.Revision != visible {
+		t.Fatalf("the backup has revision %d, but only %d is visible", archive.Revision, visible)
 	}
 }
 
@@ -295,8 +321,8 @@ func TestRestoreFencesTheStandbyUnlessThatHoldsMore(t *testing.T) {
 	early := s.source.requireBackup()
 	s.target.requireValue("key", "1", s.source.do(newPut("key", "1")).Revision)
 	restored := startCluster(t, "source", codec.V1, true)
-	if _, err := startCluster(t, "target", codec.V2, true).restore(early, backup.Options{}, s.source); !errors.Is(err, backup.ErrRefused) ||
-		!strings.Contains(err.Error(), "is the primary") {
+	if _, err := startCluster(t, "target", codec.V2, true).restore(early, backup.Options{}, s.source); !errors.Is(err,
+		backup.ErrRefused) || !strings.Contains(err.Error(), "is the primary") {
 		t.Fatalf("a restore beside the primary got %v", err)
 	}
 	fence := &replication.RestoreRequest{Fence: s.source.getStatus(0).Control.NewFence()}
@@ -309,15 +335,17 @@ func TestRestoreFencesTheStandbyUnlessThatHoldsMore(t *testing.T) {
 	testsupport.WaitUntil(t, testTimeout, "the standby has the write", func() bool {
 		return min(s.target.getStatus(0).KeyCount, s.target.getStatus(1).KeyCount, s.target.getStatus(2).KeyCount) == 1
 	})
-	if _, err := restored.restore(early, backup.Options{IsOtherDestroyed: true}, s.target); !errors.Is(err, backup.ErrRefused) ||
-		!strings.Contains(err.Error(), "recover --primary target") {
+	if _, err := restored.restore(early, backup.Options{IsOtherDestroyed: true}, s.target); !errors.Is(err,
+		backup.ErrRefused) || !strings.Contains(err.Error(), "recover --primary target") {
 		t.Fatalf("a restore beside a standby with a later write got %v", err)
 	}
 	status, err := restored.restore(late, backup.Options{}, s.target)
 	testsupport.RequireNoError(t, err)
-	standby := s.target.execute(replication.Command{Ballot: 1})
-	if standby.Control.Phase != replication.PhaseFenced || standby.Control.LaterEpoch != status.Control.Configuration.Epoch {
-		t.Fatalf("the standby has %+v, expected a fence at epoch %d", standby.Control, status.Control.Configuration.Epoch)
+	standby := s.target.execute(replication.Command{Generation: 1})
+	if standby.Control.Phase != replication.PhaseFenced ||
+		standby.Control.LaterEpoch != status.Control.Configuration.Epoch {
+		t.Fatalf("the standby has %+v, expected a fence at epoch %d", standby.Control,
+			status.Control.Configuration.Epoch)
 	}
 	// The restored history contains the standby's, so a seed may replace that.
 	s.source, s.configuration, s.seedID = restored, status.Control.Configuration, status.Control.Link.SeedID
@@ -333,8 +361,10 @@ func TestConcurrentBackupsAreBounded(t *testing.T) {
 		_, err := c.nodes[0].ReadBackup(c.newContext(), &request)
 		return err
 	}
-	testsupport.RequireNoError(t, errors.Join(read(replication.ReadBackupRequest{ID: 1}), read(replication.ReadBackupRequest{ID: 2})))
-	if err := read(replication.ReadBackupRequest{ID: 3}); err == nil || kv.ConvertError(err).Code != kv.CodeLimitExceeded {
+	testsupport.RequireNoError(t,
+		errors.Join(read(replication.ReadBackupRequest{ID: 1}), read(replication.ReadBackupRequest{ID: 2})))
+	if err := read(replication.ReadBackupRequest{ID: 3}); err == nil ||
+		kv.ConvertError(err).Code != kv.CodeLimitExceeded {
 		t.Fatalf("a third backup got %v, expected an exceeded limit", err)
 	}
 	testsupport.RequireNoError(t, read(replication.ReadBackupRequest{ID: 1, IsCancelled: true}))

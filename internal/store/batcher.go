@@ -42,8 +42,13 @@ type round[I, R any] struct {
 }
 
 // newBatcher takes the pacing.Window.Quantum of the rounds.
-func newBatcher[I, R any](quantum time.Duration, maxRounds int, execute func(context.Context, []I) (R, error)) *batcher[I, R] {
-	return &batcher[I, R]{window: pacing.Window{Quantum: quantum, MaxDelay: maxRoundDelay}, execute: execute, maxRounds: maxRounds, joined: make(chan struct{}, 1)}
+func newBatcher[I, R any](
+	quantum time.Duration, maxRounds int, execute func(context.Context, []I) (R, error),
+) *batcher[I, R] {
+	return &batcher[I, R]{
+		window: pacing.Window{Quantum: quantum, MaxDelay: maxRoundDelay}, execute: execute, maxRounds: maxRounds,
+		joined: make(chan struct{}, 1),
+	}
 }
 
 // join adds items to the next round, and returns it with the index of the first of them.
@@ -64,7 +69,8 @@ func (b *batcher[I, R]) join(items ...I) (*round[I, R], int) {
 func (b *batcher[I, R]) leaveRound(r *round[I, R]) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if r.callerCount--; r.callerCount == 0 {
+	r.callerCount--
+	if r.callerCount == 0 {
 		r.items = nil
 	}
 }
@@ -85,7 +91,8 @@ func (b *batcher[I, R]) run(ctx context.Context) {
 			hasWork = true
 		case <-timer.C:
 		case duration := <-finished:
-			if inFlightCount--; duration > 0 {
+			inFlightCount--
+			if duration > 0 {
 				b.window.RecordDuration(duration)
 			}
 		}
@@ -100,7 +107,9 @@ func (b *batcher[I, R]) run(ctx context.Context) {
 		rounds := b.waiting
 		b.waiting = nil
 		// A call that fills a round by itself does not delay the ordinary ones.
-		slices.SortStableFunc(rounds, func(x, y *round[I, R]) int { return len(x.items)/maxRoundItemCount - len(y.items)/maxRoundItemCount })
+		slices.SortStableFunc(rounds, func(x, y *round[I, R]) int {
+			return len(x.items)/maxRoundItemCount - len(y.items)/maxRoundItemCount
+		})
 		b.mutex.Unlock()
 		inFlightCount, hasWork = inFlightCount+1, false
 		group.Go(func() { finished <- b.executeRounds(ctx, rounds) })
@@ -119,7 +128,8 @@ func (b *batcher[I, R]) executeRounds(ctx context.Context, rounds []*round[I, R]
 		}
 		startedAt := time.Now()
 		r.result, r.err = b.execute(ctx, items)
-		if duration = time.Since(startedAt); r.err != nil {
+		duration = time.Since(startedAt)
+		if r.err != nil {
 			duration = 0
 		}
 		close(r.done)

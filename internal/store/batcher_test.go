@@ -12,10 +12,11 @@ import (
 func TestRenewalWaitsForNoAbandonedOrLargerRound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var roundSizes []int
-		n := &Node{renewals: newBatcher(renewalInterval, 1, func(_ context.Context, items []kv.LeaseRenewal) (*kv.Response, error) {
-			roundSizes = append(roundSizes, len(items))
-			return &kv.Response{Leases: make([]kv.Lease, len(items))}, nil
-		})}
+		n := &Node{renewals: newBatcher(renewalInterval, 1,
+			func(_ context.Context, items []kv.LeaseRenewal) (*kv.Response, error) {
+				roundSizes = append(roundSizes, len(items))
+				return &kv.Response{Leases: make([]kv.Lease, len(items))}, nil
+			})}
 		results := make(chan error, 3)
 		startRenewal := func(ctx context.Context, leaseCount int) {
 			go func() {

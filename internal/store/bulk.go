@@ -86,7 +86,8 @@ func (b *bulkTracker) fillStatus(status *replication.Status) {
 	}
 }
 
-// waitForBarrierOrBulkWrite is a read barrier that gives up, with isBusy set, if it waits behind a bulk write that advances.
+// waitForBarrierOrBulkWrite is a read barrier that gives up, with isBusy set, if it waits behind a bulk write that
+// advances.
 func (n *Node) waitForBarrierOrBulkWrite(ctx context.Context) (isBusy bool, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)

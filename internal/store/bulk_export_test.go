@@ -14,7 +14,9 @@ import (
 func (n *Node) BlockApply(ctx context.Context, isAdvancing func() bool) (err error) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	scan := &kv.Op{Txn: &kv.TxnRequest{If: []kv.Compare{{Keys: kv.Prefix(""), Field: kv.FieldVersion, Operator: kv.Greater}}}}
+	scan := &kv.Op{
+		Txn: &kv.TxnRequest{If: []kv.Compare{{Keys: kv.Prefix(""), Field: kv.FieldVersion, Operator: kv.Greater}}},
+	}
 	for err == nil && wakeup.Sleep(ctx, 5*time.Millisecond) {
 		if isAdvancing() {
 			_, _, err = n.GetView().Keys.Execute(scan, mvcc.Environment{})

@@ -38,7 +38,8 @@ func (n *Node) Execute(ctx context.Context, command *replication.Command) (*repl
 			return nil, kv.NewError(kv.CodeRefused, "%v; restart every bridge with the running plan", err)
 		}
 	}
-	if seed := command.CompleteSeed; seed != nil && !n.current.Load().CanCompleteSeed(seed.Link.SeedID, n.seed.getProgress()) {
+	if seed := command.CompleteSeed; seed != nil &&
+		!n.current.Load().CanCompleteSeed(seed.Link.SeedID, n.seed.getProgress()) {
 		return nil, kv.NewError(kv.CodeUnavailable, "node %s has not staged seed %d", n.config.Name, seed.Link.SeedID)
 	}
 	if command.Init != nil {
@@ -77,7 +78,8 @@ func (n *Node) checkStandbyIsClose(ctx context.Context, v *view) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-deadline:
-			return kv.NewError(kv.CodeRefused, "promote refused: the standby did not confirm sequence %d within %v; it was last known at %d",
+			return kv.NewError(kv.CodeRefused,
+				"promote refused: the standby did not confirm sequence %d within %v; it was last known at %d",
 				v.Position.Sequence, timeout.Round(time.Millisecond), n.current.Load().GetPeerPosition().Sequence)
 		case <-round.done:
 		}

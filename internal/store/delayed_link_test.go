@@ -44,12 +44,14 @@ func TestRepliesCarryConsecutiveExtraPages(t *testing.T) {
 	chunk, err := node.ReadSeed(ctx, &replication.ReadSeedRequest{SeedID: s.seedID, ExtraPageCount: 2})
 	testsupport.RequireNoError(t, err)
 	if len(batch.Following) != 2 || len(chunk.Following) != 2 {
-		t.Fatalf("%d batches and %d chunks follow the first, expected 2 of each", len(batch.Following), len(chunk.Following))
+		t.Fatalf("%d batches and %d chunks follow the first, expected 2 of each", len(batch.Following),
+			len(chunk.Following))
 	}
 	last := batch.Changes[len(batch.Changes)-1].Position.Sequence
 	for index, next := range batch.Following {
 		if len(next.Changes) != 1 || next.Changes[0].Position.Sequence != last+1 {
-			t.Fatalf("batch %d has %d changes from sequence %d, expected one at %d", index, len(next.Changes), next.Changes[0].Position.Sequence, last+1)
+			t.Fatalf("batch %d has %d changes from sequence %d, expected one at %d", index, len(next.Changes),
+				next.Changes[0].Position.Sequence, last+1)
 		}
 		last++
 	}

@@ -18,7 +18,8 @@ func TestOnlyStandbyReportsDisconnectionInAsyncMode(t *testing.T) {
 		for ctx := c.newContext(); ; {
 			update, err := session.Receive(ctx)
 			testsupport.RequireNoError(t, err)
-			if notice := update.Notice; notice != nil && notice.Serving == serving && notice.Disconnected == disconnected {
+			if notice := update.Notice; notice != nil && notice.Serving == serving &&
+				notice.Disconnected == disconnected {
 				return
 			}
 		}

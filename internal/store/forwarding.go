@@ -31,7 +31,8 @@ func (n *Node) GetUnusableReason() string {
 	case v.Control.Phase == replication.PhaseEmpty:
 		return kv.NewEmptyClusterError(v.Name).Message
 	case !v.Control.IsUsable() && !canRelay:
-		return "cluster " + string(v.Name) + " has no copy that is known to be current, and reaches no other cluster; see `cutover status`"
+		return "cluster " + string(v.Name) +
+			" has no copy that is known to be current, and reaches no other cluster; see `cutover status`"
 	}
 	return ""
 }

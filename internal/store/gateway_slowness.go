@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-// gatewaySlowness lets each gateway tell its own fault from an overload of all gateways. The zero value is ready to use.
+// gatewaySlowness lets each gateway tell its own fault from an overload of all gateways. The zero value is ready to
+// use.
 type gatewaySlowness struct {
 	mutex   sync.Mutex
 	reports map[*session]time.Duration

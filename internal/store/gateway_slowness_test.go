@@ -25,7 +25,8 @@ func TestGatewaysLearnTheirMedianSlowness(t *testing.T) {
 	slow := report(monitor, time.Second)
 	requireMedian := func(expected time.Duration) {
 		t.Helper()
-		if actual := slow.(muxserver.FlowSource).GetFlow(kv.Flow{}, admission.SessionLoad{}).GatewaySlowness; actual != expected {
+		if actual := slow.(muxserver.FlowSource).GetFlow(kv.Flow{},
+			admission.SessionLoad{}).GatewaySlowness; actual != expected {
 			t.Fatalf("the median is %v, expected %v", actual, expected)
 		}
 	}

@@ -90,6 +90,7 @@ type testCluster struct {
 }
 
 func startCluster(t *testing.T, name kv.ClusterName, format codec.Format, standby bool) *testCluster {
+	testsupport.SkipIfShort(t)
 	c := &testCluster{t: t, name: name, format: format, relay: reservePort(t), address: cluster.Address{Format: format}}
 	for range nodeCount {
 		node := &testNode{directory: t.TempDir(), client: reservePort(t), peerPort: reservePort(t)}
@@ -128,15 +129,19 @@ func (c *testCluster) startNode(index int) {
 	disk, err := consensus.OpenDisk(context.Background(), c.format, node.directory, logger)
 	testsupport.RequireNoError(t, err)
 	node.Node, err = store.Open(store.Config{
-		Cluster: c.name, Name: peers[index].Name, Peers: peers, PeerListener: node.peerGate.WrapListener(node.peerPort.listen(t)),
-		DialPeer: node.peerGate.WrapDialer(network.NewDialer(network.ClassPeer)), Disk: disk, Logger: logger, Space: c.space,
+		Cluster: c.name, Name: peers[index].Name, Peers: peers,
+		PeerListener: node.peerGate.WrapListener(node.peerPort.listen(t)),
+		DialPeer:     node.peerGate.WrapDialer(network.NewDialer(network.ClassPeer)), Disk: disk, Logger: logger,
+		Space: c.space,
 		DialRelay: func(address string) store.RelayClient {
 			return wire.NewEndpointClient(c.format, address, network.NewDialer(network.ClassLink))
 		},
 	})
 	testsupport.RequireNoError(t, err)
 	backend, listener := wireserver.Backend{Service: node.Node, Endpoint: node.Node}, node.client.listen(t)
-	stop := startTasks(t, node.Run, func(ctx context.Context) error { return wireserver.Serve(ctx, c.format, listener, backend) })
+	stop := startTasks(t, node.Run, func(ctx context.Context) error {
+		return wireserver.Serve(ctx, c.format, listener, backend)
+	})
 	node.stop = sync.OnceFunc(func() {
 		stop()
 		disk.Close()
@@ -204,7 +209,9 @@ func startSite(t *testing.T) *testSite {
 	t.Parallel()
 	siteSlots <- struct{}{}
 	t.Cleanup(func() { <-siteSlots })
-	s := &testSite{t: t, source: startCluster(t, "source", codec.V1, false), target: startCluster(t, "target", codec.V2, true)}
+	s := &testSite{
+		t: t, source: startCluster(t, "source", codec.V1, false), target: startCluster(t, "target", codec.V2, true),
+	}
 	s.configuration.Epoch = 1
 	s.startBridge()
 	return s
@@ -215,7 +222,10 @@ func (s *testSite) startBridge() {
 	sourceListener, targetListener := s.source.relay.listen(s.t), s.target.relay.listen(s.t)
 	s.stopBridge = startTasks(s.t,
 		func(ctx context.Context) error {
-			bridge.Run(ctx, bridge.Config{Name: "bridge", Source: source, Target: target, Logger: slog.New(slog.NewTextHandler(s.t.Output(), nil))})
+			bridge.Run(ctx, bridge.Config{
+				Name: "bridge", Source: source, Target: target,
+				Logger: slog.New(slog.NewTextHandler(s.t.Output(), nil)),
+			})
 			return nil
 		},
 		func(ctx context.Context) error {
@@ -228,16 +238,22 @@ func (s *testSite) startBridge() {
 }
 
 // transition repeats the command while it is refused, as a promote is until the standby is close.
-func (s *testSite) transition(executor *testCluster, kind replication.TransitionKind, primary *testCluster, mode replication.Mode) {
+func (s *testSite) transition(
+	executor *testCluster, kind replication.TransitionKind, primary *testCluster, mode replication.Mode,
+) {
 	s.t.Helper()
 	next := replication.Configuration{Epoch: s.configuration.Epoch + 1, Primary: primary.name, Mode: mode}
-	command := &replication.Command{Transition: &replication.Transition{Kind: kind, From: s.configuration.Epoch, To: next}}
+	command := &replication.Command{
+		Transition: &replication.Transition{Kind: kind, From: s.configuration.Epoch, To: next},
+	}
 	testsupport.WaitUntil(s.t, testTimeout, kind.String()+" is executed", func() bool {
 		_, err := executor.nodes[0].Execute(executor.newContext(), command)
 		return err == nil
 	})
 	s.configuration = next
-	testsupport.WaitUntil(s.t, testTimeout, "the primary has the new epoch", func() bool { return primary.getStatus(0).Control.Configuration == next })
+	testsupport.WaitUntil(s.t, testTimeout, "the primary has the new epoch", func() bool {
+		return primary.getStatus(0).Control.Configuration == next
+	})
 }
 
 func (s *testSite) openLink(retentionBytes int64) {
@@ -245,13 +261,14 @@ func (s *testSite) openLink(retentionBytes int64) {
 		s.transition(s.source, replication.Attach, s.source, replication.ModeAsync)
 	}
 	s.seedID++
-	s.source.execute(replication.Command{OpenLink: &replication.SeedCommand{Configuration: s.configuration, Link: replication.Link{
-		SeedID: s.seedID, Keyspace: 7, RetentionBytes: retentionBytes,
-		Members: []replication.Member{
-			{Name: "source", Relays: []string{s.source.relay.Addr().String()}},
-			{Name: "target", Relays: []string{s.target.relay.Addr().String()}},
-		},
-	}}})
+	s.source.execute(replication.Command{OpenLink: &replication.SeedCommand{Configuration: s.configuration,
+		Link: replication.Link{
+			SeedID: s.seedID, Keyspace: 7, RetentionBytes: retentionBytes,
+			Members: []replication.Member{
+				{Name: "source", Relays: []string{s.source.relay.Addr().String()}},
+				{Name: "target", Relays: []string{s.target.relay.Addr().String()}},
+			},
+		}}})
 }
 
 func (s *testSite) seed() {
@@ -262,7 +279,8 @@ func (s *testSite) seed() {
 func (s *testSite) waitUntilFollowing() {
 	testsupport.WaitUntil(s.t, testTimeout, "the target follows", func() bool {
 		target := s.target.getStatus(0)
-		return s.source.getStatus(0).Control.Link.State == replication.LinkFollowing && target.Serving && target.Control.Link.SeedID == s.seedID
+		return s.source.getStatus(0).Control.Link.State == replication.LinkFollowing && target.Serving &&
+			target.Control.Link.SeedID == s.seedID
 	})
 }
 

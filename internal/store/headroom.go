@@ -9,7 +9,8 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// runHeadroomMeter publishes n.headroom and n.changeBytesPerSecond. The baseline starts again when writes take another path.
+// runHeadroomMeter publishes n.headroom and n.changeBytesPerSecond. The baseline starts again when writes take another
+// path.
 func (n *Node) runHeadroomMeter(ctx context.Context) {
 	var meter headroom.Meter
 	type writePath struct{ isPrimary, isSync bool }
@@ -17,7 +18,8 @@ func (n *Node) runHeadroomMeter(ctx context.Context) {
 	var changeRate headroom.RateMeter
 	wakeup.RunEvery(ctx, headroom.SampleInterval, func() {
 		v := n.current.Load()
-		if current := (writePath{v.IsPrimary(), v.Control.Configuration.Mode == replication.ModeSync}); current != path {
+		if current := (writePath{v.IsPrimary(), v.Control.Configuration.Mode == replication.ModeSync}); current !=
+			path {
 			meter, path = headroom.Meter{}, current
 		}
 		if raft := n.raft.GetState(); raft.Recovering || raft.IsLagging {

@@ -63,7 +63,8 @@ func (n *Node) checkHealth(v *view, now time.Time) {
 	n.bulk.recordSample(now, v.Keys.GetBulkProgress())
 	_, bulkAge := n.bulk.getAges(now)
 	verdict := h.judge.Check(now, v.View, serving.Condition{
-		HasLeader: raft.Leader != "", IsBehind: raft.Recovering || raft.IsLagging, IsDiskStalled: raft.IsDiskStalled, BulkAge: bulkAge,
+		HasLeader: raft.Leader != "", IsBehind: raft.Recovering ||
+			raft.IsLagging, IsDiskStalled: raft.IsDiskStalled, BulkAge: bulkAge,
 		IsDegraded: raft.IsDegraded,
 	})
 	h.degraded.Store(raft.IsDegraded)
@@ -94,5 +95,6 @@ func (h *healthState) fillStatus(v *view, status *replication.Status) {
 // IsServing reports what the node tells library clients in kv.Notice.Serving.
 func (n *Node) IsServing() bool { return n.getNoticeInputs(n.current.Load()).IsServing }
 
-// IsDegraded reports whether the node does not serve because of its own network, so that clients should leave it at once.
+// IsDegraded reports whether the node does not serve because of its own network, so that clients should leave it at
+// once.
 func (n *Node) IsDegraded() bool { return n.health.degraded.Load() }

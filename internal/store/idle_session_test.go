@@ -17,16 +17,17 @@ func TestIdleSessionGetsNoticesButOnlyTheHeartbeatsOfItsHello(t *testing.T) {
 		t.Cleanup(session.Close)
 		return session
 	}
-	// Receive polls only while it is called, so the silent session needs its own goroutine.
-	silent, updates := openSession(kv.MaxIdleHeartbeatInterval), make(chan *kv.Update, 100)
+	// Receive polls only while it is called, so the unresponsive session needs its own goroutine.
+	unresponsive, updates := openSession(kv.MaxIdleHeartbeatInterval), make(chan *kv.Update, 100)
 	go func() {
 		defer close(updates)
-		for update, err := silent.Receive(t.Context()); err == nil; update, err = silent.Receive(t.Context()) {
+		for update, err := unresponsive.Receive(t.Context()); err == nil; update, err = unresponsive.Receive(
+			t.Context()) {
 			updates <- update
 		}
 	}()
 	<-updates
-	// Release v0.1.0 asks for no interval. Its heartbeat follows the first timer of the silent session.
+	// Release v0.1.0 asks for no interval. Its heartbeat follows the first timer of the unresponsive session.
 	for legacy, ctx := openSession(0), s.source.newContext(); ; {
 		update, err := legacy.Receive(ctx)
 		testsupport.RequireNoError(t, err)

@@ -30,8 +30,12 @@ func (c *testCluster) deleteAndCompact(key string) {
 
 func (s *testSite) requirePromoteRefused() {
 	s.t.Helper()
-	to := replication.Configuration{Epoch: s.configuration.Epoch + 1, Primary: s.target.name, Mode: replication.ModeSync}
-	command := &replication.Command{Transition: &replication.Transition{Kind: replication.Promote, From: s.configuration.Epoch, To: to}}
+	to := replication.Configuration{
+		Epoch: s.configuration.Epoch + 1, Primary: s.target.name, Mode: replication.ModeSync,
+	}
+	command := &replication.Command{
+		Transition: &replication.Transition{Kind: replication.Promote, From: s.configuration.Epoch, To: to},
+	}
 	if _, err := s.source.nodes[0].Execute(s.source.newContext(), command); !errors.Is(err, kv.ErrRefused) {
 		s.t.Fatalf("promote returned %v, expected a refusal", err)
 	}
@@ -61,7 +65,7 @@ func TestBridgeRestartsDuringTheCopyAndTheMirrorMissNothing(t *testing.T) {
 }
 
 // https://github.com/etcd-io/etcd/issues/9569
-func TestSilentMirrorShowsLagRefusesPromoteAndRecovers(t *testing.T) {
+func TestUnresponsiveMirrorShowsLagRefusesPromoteAndRecovers(t *testing.T) {
 	s := startSite(t)
 	s.seed()
 	s.link.stallAfter(0)
@@ -73,7 +77,9 @@ func TestSilentMirrorShowsLagRefusesPromoteAndRecovers(t *testing.T) {
 	})
 	s.requirePromoteRefused()
 	s.link.heal()
-	testsupport.WaitUntil(t, testTimeout, "the lag is gone", func() bool { return s.source.getStatus(0).Lag == 0 && s.target.getStatus(0).Serving })
+	testsupport.WaitUntil(t, testTimeout, "the lag is gone", func() bool {
+		return s.source.getStatus(0).Lag == 0 && s.target.getStatus(0).Serving
+	})
 	s.promote()
 	s.target.requireValue("key", "value", written)
 }
@@ -86,7 +92,8 @@ func TestLeaseAndWatchOutliveAHandoverLongerThanTheTTL(t *testing.T) {
 	s.promote()
 	ctx := s.source.newContext()
 	user, err := client.New(ctx, client.Config{Group: "group", Clusters: []client.Cluster{
-		{Protocol: "v1", Endpoints: s.source.address.Endpoints}, {Protocol: "v2", Endpoints: s.target.address.Endpoints},
+		{Protocol: "v1", Endpoints: s.source.address.Endpoints},
+		{Protocol: "v2", Endpoints: s.target.address.Endpoints},
 	}})
 	testsupport.RequireNoError(t, err)
 	defer user.Close()
@@ -97,8 +104,12 @@ func TestLeaseAndWatchOutliveAHandoverLongerThanTheTTL(t *testing.T) {
 
 	// The target seals, and the source does not hear of it: no cluster accepts a write or a renewal.
 	s.link.stallAfter(0)
-	to := replication.Configuration{Epoch: s.configuration.Epoch + 1, Primary: s.source.name, Mode: replication.ModeAsync}
-	s.target.execute(replication.Command{Transition: &replication.Transition{Kind: replication.Rollback, From: s.configuration.Epoch, To: to}})
+	to := replication.Configuration{
+		Epoch: s.configuration.Epoch + 1, Primary: s.source.name, Mode: replication.ModeAsync,
+	}
+	s.target.execute(replication.Command{
+		Transition: &replication.Transition{Kind: replication.Rollback, From: s.configuration.Epoch, To: to},
+	})
 	time.AfterFunc(ttl+time.Second, s.link.heal)
 	written, err := user.PutWithLease(ctx, "key", []byte("value"), lease.GetID())
 	testsupport.RequireNoError(t, err)
@@ -106,7 +117,8 @@ func TestLeaseAndWatchOutliveAHandoverLongerThanTheTTL(t *testing.T) {
 		t.Fatal("a write was acknowledged between the two primaries")
 	}
 	testsupport.RequireNoError(t, lease.WaitValid(ctx))
-	if events, err := watch.Next(ctx); err != nil || events[0].Type != kv.EventPut || events[0].KV.ModRevision != written {
+	if events, err := watch.Next(ctx); err != nil || events[0].Type != kv.EventPut ||
+		events[0].KV.ModRevision != written {
 		t.Fatalf("the watch returned %+v, %v; expected the put at revision %d", events, err, written)
 	}
 }
@@ -121,7 +133,8 @@ func TestLeaseOutlivesALostQuorumButNotRepeatedHandovers(t *testing.T) {
 	time.Sleep((lease.MinTTLSeconds + 1) * time.Second)
 	s.source.startNode(1)
 	s.source.startNode(2)
-	if leases := s.source.do(&kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{5}}}).Leases; leases[0].TTLSeconds == 0 {
+	if leases := s.source.do(&kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{5}}}).Leases; leases[0].TTLSeconds ==
+		0 {
 		t.Fatal("the lease expired while no renewal could be acknowledged")
 	}
 	testsupport.WaitUntil(t, testTimeout, "the lease expires", func() bool {
@@ -133,7 +146,8 @@ func TestLeaseOutlivesALostQuorumButNotRepeatedHandovers(t *testing.T) {
 	})
 }
 
-// https://github.com/etcd-io/etcd/issues/11886 and https://blog.haydz6.com/2022/01/roblox-return-to-service-10-28-10-31-2021
+// https://github.com/etcd-io/etcd/issues/11886 and
+// https://blog.haydz6.com/2022/01/roblox-return-to-service-10-28-10-31-2021
 func TestWatchersThatChurnAndNeverReadBlockNoWriteOrRenewal(t *testing.T) {
 	const ttlSeconds, sessionCount, watchCount = 3, 50, 100
 	s := startSite(t)

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
@@ -20,7 +21,8 @@ const (
 	renewalTimeout = 2 * time.Second
 
 	tickInterval = 100 * time.Millisecond
-	// maxTickRoundTrip bounds the allowance for the link's latency, and so how far the clock runs on after the link is lost.
+	// maxTickRoundTrip bounds the allowance for the link's latency, and so how far the clock runs on after the link is
+	// lost.
 	maxTickRoundTrip = 400 * time.Millisecond
 )
 
@@ -57,7 +59,10 @@ func (n *Node) renewLeases(ctx context.Context, renewals []kv.LeaseRenewal) (*kv
 
 func (n *Node) renewBatch(ctx context.Context, renewals []kv.LeaseRenewal) (*kv.Response, error) {
 	count := len(renewals)
-	merged := &kv.RenewRequest{IDs: make([]kv.LeaseID, count), RenewalIDs: make([]kv.RequestID, count), SendClocks: make([]time.Duration, count)}
+	merged := &kv.RenewRequest{
+		IDs: make([]kv.LeaseID, count), RenewalIDs: make([]kv.RequestID, count),
+		SendClocks: make([]time.Duration, count),
+	}
 	for i, renewal := range renewals {
 		merged.IDs[i], merged.RenewalIDs[i], merged.SendClocks[i] = renewal.Lease, renewal.ID, renewal.SendClock
 	}
@@ -65,16 +70,38 @@ func (n *Node) renewBatch(ctx context.Context, renewals []kv.LeaseRenewal) (*kv.
 	defer cancel()
 	response, err := n.write(ctx, &kv.Request{Renew: merged}, serving.LocalOrigin)
 	if err == nil && len(response.Leases) != count {
-		return nil, kv.NewError(kv.CodeUnavailable, "renewal of %d leases was answered for %d", count, len(response.Leases))
+		return nil, kv.NewError(kv.CodeUnavailable, "renewal of %d leases was answered for %d", count,
+			len(response.Leases))
 	}
 	return response, err
+}
+
+// leaseGrace is a lease.Grace that is safe for concurrent use.
+type leaseGrace struct {
+	mutex sync.Mutex
+	grace lease.Grace
+}
+
+// recordView samples v, which must not be recovering, and returns a copy of the result.
+func (g *leaseGrace) recordView(v *view, now time.Time) lease.Grace {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.grace.RecordSample(v.GetClockSample(), now)
+	return g.grace
+}
+
+// recordFirstLease samples the last view without leases before next is published. The periodic samples may miss all
+// such views since a start or a restart, and would take leases that were granted after it for older ones.
+func (g *leaseGrace) recordFirstLease(previous, next *view) {
+	if previous != nil && !previous.isRecovering && previous.LeaseCount == 0 && next.LeaseCount > 0 {
+		g.recordView(previous, time.Now())
+	}
 }
 
 // runLeaseClock ticks the lease clock while this node leads the primary. Each tick waits for the release of
 // the earlier ones that the link has had time to carry, so the clock stops whenever renewals cannot be acknowledged.
 func (n *Node) runLeaseClock(ctx context.Context) {
 	var ticker lease.Ticker
-	var grace lease.Grace
 	var unreleased []state.Result
 	wakeup.RunEvery(ctx, tickInterval, func() {
 		raft, v := n.raft.GetState(), n.current.Load()
@@ -82,7 +109,7 @@ func (n *Node) runLeaseClock(ctx context.Context) {
 		if raft.Recovering || v.isRecovering {
 			return
 		}
-		grace.RecordSample(v.GetClockSample(), now)
+		grace := n.grace.recordView(v, now)
 		tick, due := ticker.GetTick(v.Local.Origin, v.LeaseClock, now)
 		if !due || !raft.IsLeader || !v.NeedsTicks() {
 			return
@@ -96,7 +123,7 @@ func (n *Node) runLeaseClock(ctx context.Context) {
 		// A release takes up to two round trips.
 		maxUnreleasedCount := int(2 * min(n.health.roundTrip.getMinimum(), maxTickRoundTrip) / tickInterval)
 		for unreleased = append(unreleased, result); len(unreleased) > maxUnreleasedCount; unreleased = unreleased[1:] {
-			if n.waitUntilReleased(ctx, unreleased[0]) != nil {
+			if n.waitUntilVisible(ctx, unreleased[0]) != nil {
 				unreleased = nil
 				return
 			}

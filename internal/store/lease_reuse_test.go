@@ -30,7 +30,8 @@ func TestHolderDoesNotAdoptALaterLeaseWithItsID(t *testing.T) {
 		lease, err := holder.GrantWithID(ctx, id, time.Duration(ttlSeconds)*time.Second)
 		testsupport.RequireNoError(t, err)
 		s.source.do(&kv.Request{Revoke: &kv.RevokeRequest{ID: lease.GetID()}})
-		return lease, s.source.do(&kv.Request{Grant: &kv.GrantRequest{ID: lease.GetID(), TTLSeconds: ttlSeconds}}).Leases[0]
+		return lease,
+			s.source.do(&kv.Request{Grant: &kv.GrantRequest{ID: lease.GetID(), TTLSeconds: ttlSeconds}}).Leases[0]
 	}
 
 	revoked, successor := grantAndReplace(41, 3600)
@@ -50,11 +51,15 @@ func TestHolderDoesNotAdoptALaterLeaseWithItsID(t *testing.T) {
 	})
 
 	s.seed()
-	if inspected := s.target.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: successor.ID}}).Leases[0]; inspected.GrantID != successor.GrantID {
+	if inspected := s.target.do(
+		&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: successor.ID}}).Leases[0]; inspected.GrantID !=
+		successor.GrantID {
 		t.Errorf("the standby describes %+v, expected the grant of %+v", inspected, successor)
 	}
 	s.promote()
-	if renewed := s.target.do(&kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{successor.ID}}}).Leases[0]; renewed.GrantID != successor.GrantID {
+	if renewed := s.target.do(
+		&kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{successor.ID}}}).Leases[0]; renewed.GrantID !=
+		successor.GrantID {
 		t.Errorf("the promoted target renews %+v, expected %+v", renewed, successor)
 	}
 }
@@ -62,7 +67,8 @@ func TestHolderDoesNotAdoptALaterLeaseWithItsID(t *testing.T) {
 // grantAndEndLease returns a client whose lease with id has been revoked by another client, and has ended locally.
 func grantAndEndLease(t *testing.T, id kv.LeaseID) (*testCluster, *client.Client) {
 	c := startCluster(t, "source", codec.V1, false)
-	holder, err := client.New(c.newContext(), client.Config{Clusters: []client.Cluster{{Protocol: "v1", Endpoints: c.address.Endpoints}}})
+	holder, err := client.New(c.newContext(),
+		client.Config{Clusters: []client.Cluster{{Protocol: "v1", Endpoints: c.address.Endpoints}}})
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { holder.Close() })
 	lease, err := holder.GrantWithID(c.newContext(), id, time.Hour)
@@ -98,6 +104,7 @@ func TestRevokeByIDEndsTheSameClientsLatestLease(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	_, err = holder.Revoke(c.newContext(), reusedID)
 	if err != nil || !errors.Is(later.Err(), kv.ErrLeaseNotFound) {
-		t.Errorf("Revoke returned %v, and the later lease has Err %v; expected nil and ErrLeaseNotFound", err, later.Err())
+		t.Errorf("Revoke returned %v, and the later lease has Err %v; expected nil and ErrLeaseNotFound", err,
+			later.Err())
 	}
 }

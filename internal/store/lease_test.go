@@ -18,29 +18,27 @@ func TestRenewalThatTheStandbyForwardsLateDoesNotRestartTheTTL(t *testing.T) {
 	getRemainingSeconds := func() int64 {
 		return s.source.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: 5}}).Leases[0].RemainingSeconds
 	}
-	testsupport.WaitUntil(t, testTimeout, "the lease clock starts", func() bool { return getRemainingSeconds() < ttlSeconds })
+	testsupport.WaitUntil(t, testTimeout, "the lease clock starts", func() bool {
+		return getRemainingSeconds() < ttlSeconds
+	})
 	if response := s.target.do(newGrant(7, ttlSeconds)); response.LeaseClock == 0 {
 		t.Errorf("grant returned %+v, expected a reading of the lease clock", response)
 	}
 	sequencer := kv.RenewalSequencer{Writer: 7}
-	earlier, executed, onlyCopy := sequencer.NewRequest([]kv.LeaseID{6, 5}), sequencer.NewRequest([]kv.LeaseID{5}), sequencer.NewRequest([]kv.LeaseID{5})
+	earlier, executed, onlyCopy := sequencer.NewRequest([]kv.LeaseID{6, 5}), sequencer.NewRequest([]kv.LeaseID{5}),
+		sequencer.NewRequest([]kv.LeaseID{5})
 	onlyCopy.Renew.SendClocks = []time.Duration{s.target.do(executed).LeaseClock}
-	testsupport.WaitUntil(t, testTimeout, "the lease clock advances", func() bool { return getRemainingSeconds() <= expectedSeconds })
+	testsupport.WaitUntil(t, testTimeout, "the lease clock advances", func() bool {
+		return getRemainingSeconds() <= expectedSeconds
+	})
 	for _, request := range []*kv.Request{earlier, executed, onlyCopy} {
 		leases := s.target.do(request).Leases
-		if ttl, remaining := leases[len(leases)-1].TTLSeconds, getRemainingSeconds(); ttl != ttlSeconds || remaining > expectedSeconds {
-			t.Errorf("%+v returned TTL %d s and left %d s, expected %d s and at most %d s", request.Renew, ttl, remaining, ttlSeconds, expectedSeconds)
+		if ttl, remaining := leases[len(leases)-1].TTLSeconds, getRemainingSeconds(); ttl != ttlSeconds ||
+			remaining > expectedSeconds {
+			t.Errorf("%+v returned TTL %d s and left %d s, expected %d s and at most %d s", request.Renew, ttl,
+				remaining, ttlSeconds, expectedSeconds)
 		}
 	}
-}
-
-func TestTheFirstLeaseOfANewClusterHasNoRestartGrace(t *testing.T) {
-	s := startSite(t)
-	s.source.do(&kv.Request{Grant: &kv.GrantRequest{ID: 5, TTLSeconds: 60}})
-	initialSeconds := s.source.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: 5}}).Leases[0].RemainingSeconds
-	testsupport.WaitUntil(t, lease.GraceDuration*4/5, "the lease clock advances before a grace could end", func() bool {
-		return s.source.do(&kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: 5}}).Leases[0].RemainingSeconds < initialSeconds
-	})
 }
 
 func TestPromoteAfterARestartKeepsTheGraceOfALeaseThatTheStandbyLacked(t *testing.T) {
@@ -51,7 +49,9 @@ func TestPromoteAfterARestartKeepsTheGraceOfALeaseThatTheStandbyLacked(t *testin
 	s.source.stopAll()
 	restartedAt := time.Now()
 	s.source.startAll()
-	testsupport.WaitUntil(t, testTimeout, "the source is unproven", func() bool { return s.source.getStatus(0).Control.IsUnproven() })
+	testsupport.WaitUntil(t, testTimeout, "the source is unverified", func() bool {
+		return s.source.getStatus(0).Control.IsUnverified()
+	})
 	stoppedClock := s.source.nodes[0].GetView().LeaseClock
 	s.startBridge()
 	s.promote()

@@ -33,7 +33,8 @@ func (s *session) GetFlow(previous kv.Flow, demand admission.SessionLoad) kv.Flo
 	if s.isMonitor() {
 		return kv.Flow{Delay: load.GetLinkDelay(), GatewaySlowness: s.node.gateways.getMedian()}
 	}
-	flow := admission.GetFlow(s.hello.Client, previous, demand, s.node.admission.RecordSession(s.hello.Group, demand), *load)
+	flow := admission.GetFlow(s.hello.Client, previous, demand, s.node.admission.RecordSession(s.hello.Group, demand),
+		*load)
 	flow.ShouldLeave = flow.ShouldLeave || s.node.IsDegraded()
 	if s.hello.IsMultiplexed {
 		// The gateway has its own, and a change would cost an update in each session.

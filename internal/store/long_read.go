@@ -7,8 +7,8 @@ import (
 	"github.com/zorvanne/cutover/internal/state/mvcc"
 )
 
-// reportsPerTurn is the progress of a read before it needs a slot, and then for each time that it gets one.
-const reportsPerTurn = 65_536 / mvcc.StepsPerProgress
+// reportsPerSlice is the progress of a read before it needs a slot, and then for each time that it gets one.
+const reportsPerSlice = 65_536 / mvcc.StepsPerProgress
 
 // longReadSlots leaves half of the process's processors to Raft, renewals and short requests.
 var longReadSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
@@ -22,7 +22,8 @@ type longRead struct {
 }
 
 func (r *longRead) recordProgress() error {
-	if r.reportCount++; r.reportCount%reportsPerTurn == 0 {
+	r.reportCount++
+	if r.reportCount%reportsPerSlice == 0 {
 		r.releaseSlot()
 		select {
 		case r.slots <- struct{}{}:

@@ -10,7 +10,9 @@ import (
 )
 
 // declareDestroyed executes replication.Command.Declaration.
-func (n *Node) declareDestroyed(ctx context.Context, declaration *replication.Declaration) (*replication.Status, error) {
+func (n *Node) declareDestroyed(
+	ctx context.Context, declaration *replication.Declaration,
+) (*replication.Status, error) {
 	if err := n.raft.DeclareDestroyed(ctx, consensus.Declaration(*declaration)); ctx.Err() != nil {
 		return nil, ctx.Err()
 	} else if err != nil {
@@ -32,12 +34,14 @@ func (n *Node) changeMembers(ctx context.Context, command *replication.MemberCom
 	}
 	// A change that a migration has interrupted can still be undone.
 	isVoterKept := command.Topology == nil &&
-		(member == nil || member.Role >= replication.NodeLeaving && membership.FindMember(member.Name).Role != replication.NodeVoter)
+		(member == nil || member.Role >= replication.NodeLeaving &&
+			membership.FindMember(member.Name).Role != replication.NodeVoter)
 	if err := v.Control.CheckVotersMayChange(v.Name, membership); err != nil && !isVoterKept {
 		return nil, kv.NewError(kv.CodeRefused, "cluster %s cannot change its members: %v", v.Name, err)
 	}
 	if member != nil {
-		err := n.raft.ChangeMember(ctx, consensus.Peer{Name: member.Name, Address: member.PeerAddress, Role: consensus.Role(member.Role)})
+		err := n.raft.ChangeMember(ctx,
+			consensus.Peer{Name: member.Name, Address: member.PeerAddress, Role: consensus.Role(member.Role)})
 		if errors.Is(err, consensus.ErrChangeNotReady) {
 			return nil, kv.NewError(kv.CodeUnavailable, "%v", err)
 		} else if err != nil {
@@ -54,9 +58,11 @@ func (n *Node) changeMembers(ctx context.Context, command *replication.MemberCom
 	return status, err
 }
 
-// hasEtcdEpochKey is false unless the cluster is a standalone primary, which the target of a migration from etcd is throughout.
+// hasEtcdEpochKey is false unless the cluster is a standalone primary, which the target of a migration from etcd is
+// throughout.
 func (v *view) hasEtcdEpochKey() (bool, error) {
-	if !v.Control.ClaimsAuthority(v.Name) || v.Control.Phase != replication.PhaseReady || v.Control.Configuration.Mode != replication.ModeStandalone {
+	if !v.Control.ClaimsAuthority(v.Name) || v.Control.Phase != replication.PhaseReady ||
+		v.Control.Configuration.Mode != replication.ModeStandalone {
 		return false, nil
 	}
 	request := &kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey(replication.EtcdEpochKey)}}}
@@ -69,7 +75,9 @@ func (n *Node) GetMembership() replication.Membership {
 	peers, isChanged := n.raft.GetPeers()
 	membership := replication.Membership{IsChanged: isChanged, Members: make([]replication.RaftMember, len(peers))}
 	for index, peer := range peers {
-		membership.Members[index] = replication.RaftMember{Name: peer.Name, PeerAddress: peer.Address, Role: replication.NodeRole(peer.Role)}
+		membership.Members[index] = replication.RaftMember{
+			Name: peer.Name, PeerAddress: peer.Address, Role: replication.NodeRole(peer.Role),
+		}
 	}
 	return membership
 }

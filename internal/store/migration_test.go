@@ -64,8 +64,10 @@ func TestWritesThroughBothClustersTakeEachRevisionOnce(t *testing.T) {
 					return
 				}
 				read, err := other.Do(ctx, newGet(key))
-				if err != nil || len(read.Result.Range.KVs) != 1 || read.Result.Range.KVs[0].ModRevision != written.Revision {
-					t.Errorf("read through the other cluster returned %+v, %v; expected revision %d", read, err, written.Revision)
+				if err != nil || len(read.Result.Range.KVs) != 1 ||
+					read.Result.Range.KVs[0].ModRevision != written.Revision {
+					t.Errorf("read through the other cluster returned %+v, %v; expected revision %d", read, err,
+						written.Revision)
 					return
 				}
 				mutex.Lock()
@@ -104,7 +106,8 @@ func TestRetryOnTheOtherClusterReturnsTheOriginalReply(t *testing.T) {
 	s.seed()
 	s.promote()
 	if retried := s.target.do(request); !retried.Result.Txn.Succeeded || retried.Revision != original.Revision {
-		t.Fatalf("retry returned %+v at revision %d, expected success at revision %d", retried.Result.Txn, retried.Revision, original.Revision)
+		t.Fatalf("retry returned %+v at revision %d, expected success at revision %d", retried.Result.Txn,
+			retried.Revision, original.Revision)
 	}
 	s.target.requireValue("key", "value", original.Revision)
 }
@@ -122,11 +125,15 @@ func TestUnconfirmedWriteStaysInvisibleAndSurvivesForcedRollback(t *testing.T) {
 		response, _ := s.target.nodes[0].Do(ctx, newPut("key", "unconfirmed"))
 		result <- response
 	}()
-	testsupport.WaitUntil(t, testTimeout, "the target has committed the write", func() bool { return s.target.getStatus(0).Position.Revision > confirmed })
+	testsupport.WaitUntil(t, testTimeout, "the target has committed the write", func() bool {
+		return s.target.getStatus(0).Position.Revision > confirmed
+	})
 	monotonic := newGet("key")
 	monotonic.Monotonic = true
-	if response := s.target.do(monotonic); response.Revision != confirmed || string(response.Result.Range.KVs[0].Value) != "confirmed" {
-		t.Fatalf("monotonic read returned %+v at revision %d before the source confirmed", response.Result.Range.KVs, response.Revision)
+	if response := s.target.do(monotonic); response.Revision != confirmed ||
+		string(response.Result.Range.KVs[0].Value) != "confirmed" {
+		t.Fatalf("monotonic read returned %+v at revision %d before the source confirmed", response.Result.Range.KVs,
+			response.Revision)
 	}
 
 	s.transition(s.source, replication.ForcedRollback, s.source, replication.ModeAsync)
@@ -164,7 +171,10 @@ func TestSeedCopiesHistoryAndLeases(t *testing.T) {
 	session, err := s.target.nodes[1].Open(kv.Hello{Client: 1})
 	testsupport.RequireNoError(t, err)
 	defer session.Close()
-	testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{{ID: 1, Keys: kv.Prefix("l"), StartRevision: deleted}}}))
+	testsupport.RequireNoError(t,
+		session.Send(&kv.SessionMessage{
+			Attach: []kv.WatchRequest{{ID: 1, Keys: kv.Prefix("l"), StartRevision: deleted}},
+		}))
 	var actual []string
 	for ctx := s.target.newContext(); len(actual) < 2; {
 		update, err := session.Receive(ctx)
@@ -227,7 +237,9 @@ func TestRetentionLimitBreaksTheLinkAndANewSeedRepairsIt(t *testing.T) {
 	}
 	s.startBridge()
 	s.target.requireValue("key", strings.Repeat("x", 200<<10), written)
-	testsupport.WaitUntil(t, testTimeout, "the stale target stops serving", func() bool { return !s.target.getStatus(0).Serving })
+	testsupport.WaitUntil(t, testTimeout, "the stale target stops serving", func() bool {
+		return !s.target.getStatus(0).Serving
+	})
 	s.seed()
 	s.requireSameContent()
 }
@@ -248,7 +260,8 @@ func TestLeaseIsRenewedThroughTheStandbyAndExpiresAfterItsHolderStops(t *testing
 				time.Sleep(200 * time.Millisecond)
 				lastSentAt = time.Now()
 				response, err := renewer.nodes[0].Do(ctx, &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{6, 5}}})
-				if err != nil || response.Leases[0].TTLSeconds != 0 || response.Leases[1].TTLSeconds != lease.MinTTLSeconds {
+				if err != nil || response.Leases[0].TTLSeconds != 0 ||
+					response.Leases[1].TTLSeconds != lease.MinTTLSeconds {
 					t.Errorf("renewal returned %+v, %v; expected TTLs 0 and %d", response, err, lease.MinTTLSeconds)
 					return
 				}

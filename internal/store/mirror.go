@@ -26,7 +26,9 @@ const (
 )
 
 // ReadChanges implements replication.Endpoint.
-func (n *Node) ReadChanges(ctx context.Context, request *replication.ReadChangesRequest) (*replication.ChangeBatch, error) {
+func (n *Node) ReadChanges(
+	ctx context.Context, request *replication.ReadChangesRequest,
+) (*replication.ChangeBatch, error) {
 	if err := n.checkRecovered(); err != nil {
 		return nil, err
 	}
@@ -53,10 +55,13 @@ func (n *Node) ReadChanges(ctx context.Context, request *replication.ReadChanges
 }
 
 // waitForAdmission holds request until n.readers admits it, or returns false at deadline.
-func (n *Node) waitForAdmission(ctx context.Context, request *replication.ReadChangesRequest, deadline time.Time) (bool, error) {
+func (n *Node) waitForAdmission(
+	ctx context.Context, request *replication.ReadChangesRequest, deadline time.Time,
+) (bool, error) {
 	for {
 		now := time.Now()
-		if isAdmitted := n.readers.admitReader(now, request.Bridge, n.health.getLag(now)); isAdmitted || now.After(deadline) {
+		if isAdmitted := n.readers.admitReader(now, request.Bridge, n.health.getLag(now)); isAdmitted ||
+			now.After(deadline) {
 			return isAdmitted, nil
 		}
 		if err := wakeup.WaitForSignal(ctx, nil, heldReadInterval); err != nil {
@@ -66,7 +71,9 @@ func (n *Node) waitForAdmission(ctx context.Context, request *replication.ReadCh
 }
 
 // Acknowledge implements replication.Endpoint.
-func (n *Node) Acknowledge(_ context.Context, acknowledgement *replication.Acknowledgement) (*replication.Empty, error) {
+func (n *Node) Acknowledge(
+	_ context.Context, acknowledgement *replication.Acknowledgement,
+) (*replication.Empty, error) {
 	n.updatePeer(func(peer *state.PeerState) { peer.RecordAcknowledgement(*acknowledgement) })
 	return &replication.Empty{}, nil
 }
@@ -74,7 +81,8 @@ func (n *Node) Acknowledge(_ context.Context, acknowledgement *replication.Ackno
 func (n *Node) runAcknowledgements(ctx context.Context) {
 	var logger serving.AcknowledgementLogger
 	wakeup.RunEvery(ctx, acknowledgeInterval, func() {
-		if acknowledgement := logger.GetAcknowledgementToLog(n.GetView(), n.raft.GetState().IsLeader); acknowledgement != nil {
+		if acknowledgement := logger.GetAcknowledgementToLog(n.GetView(),
+			n.raft.GetState().IsLeader); acknowledgement != nil {
 			// A lost proposal is replaced by the next one.
 			_ = n.raft.Propose(ctx, state.EncodeCommand(n.format, state.Command{Acknowledge: acknowledgement}))
 		}
@@ -96,7 +104,7 @@ func (n *Node) ApplyChanges(ctx context.Context, batch *replication.ChangeBatch)
 	}
 	gapDeadline := time.Now().Add(maxGapWait)
 	for {
-		applied, advanced := n.released.subscribe(), n.intake.advanced.subscribe()
+		applied, advanced := n.visible.subscribe(), n.intake.advanced.subscribe()
 		v, err := n.getRecoveredView()
 		if err != nil {
 			return nil, err

@@ -49,7 +49,8 @@ type RelayClient interface {
 	SendPing()
 	// GetLastArrival returns when the bridge last sent anything, or the zero time without a connection.
 	GetLastArrival() time.Time
-	// GetLastFragment is GetLastArrival for the parts of a large reply, and the acknowledgements of a large request's parts.
+	// GetLastFragment is GetLastArrival for the parts of a large reply, and the acknowledgements of a large request's
+	// parts.
 	GetLastFragment() time.Time
 	Close()
 }
@@ -67,11 +68,11 @@ type Node struct {
 	peer    state.PeerState
 	endRole context.CancelFunc
 	current atomic.Pointer[view]
-	// released fires when the released position, the role or view.isRecovering changes, and produced
+	// visible fires when the visible position, the role or view.isRecovering changes, and produced
 	// when there are new changes for the other cluster.
-	released, produced signal
-	// releases fires like released, but only for the sequences that are released, unless the role changes.
-	releases releaseQueue
+	visible, produced signal
+	// releases fires like visible, but only for the sequences that are visible, unless the role changes.
+	releases visibilityQueue
 
 	admission     *admission.Queue
 	load          atomic.Pointer[admission.NodeLoad]
@@ -95,6 +96,7 @@ type Node struct {
 	bulk          bulkTracker
 	compactor     compactor
 	replayed      replayedRevisions
+	grace         leaseGrace
 
 	// checkpointRevision holds back trimming, so that the next checkpoint can be incremental.
 	checkpointRevision   atomic.Int64
@@ -111,7 +113,8 @@ type view struct {
 	*state.View
 	// role ends when the epoch, the phase, the link or IsPrimary changes.
 	role context.Context
-	// isRecovering means that the view may hold revisions that a restart command will call uncertain. Nothing in it may leave the node.
+	// isRecovering means that the view may hold revisions that a restart command will call uncertain. Nothing in it may
+	// leave the node.
 	isRecovering bool
 }
 
@@ -157,7 +160,8 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() error { return n.raft.Run(ctx) })
 	for _, task := range []func(context.Context){
 		n.hub.Run, n.admission.Run, n.runLoadMeasurements, n.renewals.run, n.confirmations.run, n.relayedWrites.run,
-		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runUpgrades, n.runCompaction, n.runTrimming, n.runHealthChecks, n.runHeadroomMeter, n.sessions.runSweeps,
+		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runUpgrades, n.runCompaction,
+		n.runTrimming, n.runHealthChecks, n.runHeadroomMeter, n.sessions.runSweeps,
 	} {
 		group.Go(func() error {
 			task(ctx)

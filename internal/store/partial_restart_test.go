@@ -25,8 +25,11 @@ func (n *testNode) hasLogged(text string) bool {
 // pendingValue is the value of the write that startPendingWrite finds in the log.
 const pendingValue = "pending-value"
 
-// startPendingWrite stops the followers and sends request to the leader, whose index it returns. result receives the reply, or nil after an error.
-func (c *testCluster) startPendingWrite(ctx context.Context, request *kv.Request) (leader int, result <-chan *kv.Response) {
+// startPendingWrite stops the followers and sends request to the leader, whose index it returns. result receives the
+// reply, or nil after an error.
+func (c *testCluster) startPendingWrite(
+	ctx context.Context, request *kv.Request,
+) (leader int, result <-chan *kv.Response) {
 	testsupport.WaitUntil(c.t, testTimeout, "a node leads", func() bool {
 		leader = slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.GetRaftState().IsLeader })
 		return leader >= 0
@@ -56,7 +59,7 @@ func TestRunningLeaderAcknowledgesNoUncertainRevision(t *testing.T) {
 	}
 	response := <-result
 	if response == nil || response.Revision == committed+1 {
-		t.Fatalf("the pending write returned %+v, expected a revision after the jump", response)
+		t.Fatalf("the pending write returned %+v, expected a revision after the revision bump", response)
 	}
 	read := newGet("key")
 	read.Op.Range.Revision = response.Revision

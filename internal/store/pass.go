@@ -27,17 +27,20 @@ func (n *Node) newPass(dataBytes int64) pacedPass {
 
 // runTasks calls runTask for each index below taskCount, and returns the first error.
 // A task calls pause after each short step, which returns an error once the pass has ended.
-func (p pacedPass) runTasks(ctx context.Context, taskCount int, runTask func(index int, pause func() error) error) error {
+func (p pacedPass) runTasks(
+	ctx context.Context, taskCount int, runTask func(index int, pause func() error) error,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	var startedCount atomic.Int64
 	for range p.GetThreadCount() {
 		group.Go(func() error {
-			sliceStart := time.Now()
+			sliceStart, lateness := time.Now(), time.Duration(0)
 			pause := func() error {
 				if time.Since(sliceStart) >= passSliceDuration {
+					interval := p.GetShare(*p.reading.Load(), lateness).StretchInterval(passSliceDuration)
 					runtime.Gosched()
-					wakeup.Sleep(ctx, p.GetShare(*p.reading.Load()).StretchInterval(passSliceDuration)-passSliceDuration)
-					sliceStart = time.Now()
+					wakeup.Sleep(ctx, interval-passSliceDuration)
+					sliceStart, lateness = time.Now(), time.Since(sliceStart)-interval
 				}
 				return ctx.Err()
 			}

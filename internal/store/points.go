@@ -6,8 +6,8 @@ const (
 	PointTransitionProposed = "node.transition_proposed"
 	// PointEpochApplied follows the application of an epoch change, on either cluster.
 	PointEpochApplied = "node.epoch_applied"
-	// PointAwaitingRelease is reached by a committed write that the standby has not confirmed.
-	PointAwaitingRelease = "node.awaiting_release"
+	// PointAwaitingVisibility is reached by a committed write that the standby has not confirmed.
+	PointAwaitingVisibility = "node.awaiting_release"
 	// PointSeedChunkRead and PointSeedChunkStaged follow each chunk of a seed but the first.
 	PointSeedChunkRead   = "node.seed_chunk_read"
 	PointSeedChunkStaged = "node.seed_chunk_staged"

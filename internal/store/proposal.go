@@ -65,7 +65,8 @@ func (t *proposalTable) beginAttempt(p *proposal, now time.Time, force bool) (to
 	t.lastAttempt++
 	isProbe = !isNeeded && p.isLarge
 	t.waiters[t.nextToken], t.attemptedAt = attempt{p, t.lastAttempt, isProbe}, now
-	if p.tokens = append(p.tokens, t.nextToken); !isProbe {
+	p.tokens = append(p.tokens, t.nextToken)
+	if !isProbe {
 		p.lastAttempt = t.lastAttempt
 	}
 	return t.nextToken, true, isProbe
@@ -101,7 +102,8 @@ func (t *proposalTable) deliver(commands []state.Command, results []state.Result
 	defer t.mutex.Unlock()
 	for i := range commands {
 		if waiter, found := t.waiters[commands[i].Token]; found {
-			if t.appliedAttempt = max(t.appliedAttempt, waiter.number); !waiter.isProbe {
+			t.appliedAttempt = max(t.appliedAttempt, waiter.number)
+			if !waiter.isProbe {
 				t.removeLocked(waiter.proposal)
 				waiter.proposal.result <- results[i]
 			}
@@ -175,7 +177,7 @@ func (n *Node) attemptProposal(ctx context.Context, p *proposal, command state.C
 // waitUntilRecovered returns once the current view is not view.isRecovering.
 func (n *Node) waitUntilRecovered(ctx context.Context) error {
 	for n.current.Load().isRecovering {
-		if changed := n.released.subscribe(); n.current.Load().isRecovering {
+		if changed := n.visible.subscribe(); n.current.Load().isRecovering {
 			if err := waitForSignal(ctx, changed, 0); err != nil {
 				return err
 			}
@@ -184,12 +186,12 @@ func (n *Node) waitUntilRecovered(ctx context.Context) error {
 	return nil
 }
 
-// getRelease is GetRelease, but holds every result while the node is recovering.
-func (v *view) getRelease(result state.Result) state.Release {
+// getVisibility is GetVisibility, but holds every result while the node is recovering.
+func (v *view) getVisibility(result state.Result) state.Visibility {
 	if v.isRecovering {
-		return state.ReleasePending
+		return state.VisibilityPending
 	}
-	return v.GetRelease(result)
+	return v.GetVisibility(result)
 }
 
 // checkReplyIsCertain returns kv.CodeUnknownOutcome if request may have acquired a lock at an uncertain revision.
@@ -198,7 +200,9 @@ func (v *view) checkReplyIsCertain(request *kv.Request, response *kv.Response) e
 	if request.Op.Txn == nil || v.Keys.CheckCertain(response.Revision) == nil || !hasLeasedPut(request.Op) {
 		return nil
 	}
-	return kv.NewError(kv.CodeUnknownOutcome, "cluster %s restarted during the transaction, and its revision %d is uncertain; read the keys to learn the outcome", v.Name, response.Revision)
+	return kv.NewError(kv.CodeUnknownOutcome,
+		"cluster %s restarted during the transaction, and its revision %d is uncertain; read the keys to learn the "+
+			"outcome", v.Name, response.Revision)
 }
 
 func hasLeasedPut(op kv.Op) bool {
@@ -208,24 +212,24 @@ func hasLeasedPut(op kv.Op) bool {
 	return op.Put != nil && op.Put.Lease != 0
 }
 
-// waitUntilReleased waits until result may leave the cluster. It returns
+// waitUntilVisible waits until result may leave the cluster. It returns
 // errRoleChanged if it never will, because a forced rollback discarded it.
-func (n *Node) waitUntilReleased(ctx context.Context, result state.Result) error {
-	if n.current.Load().getRelease(result) == state.ReleaseDone {
+func (n *Node) waitUntilVisible(ctx context.Context, result state.Result) error {
+	if n.current.Load().getVisibility(result) == state.VisibilityDone {
 		return nil
 	}
 	for {
-		released := n.releases.subscribe(result.Sequence)
-		switch n.current.Load().getRelease(result) {
-		case state.ReleaseDone:
+		visible := n.releases.subscribe(result.Sequence)
+		switch n.current.Load().getVisibility(result) {
+		case state.VisibilityDone:
 			return nil
-		case state.ReleaseAbandoned:
+		case state.VisibilityAbandoned:
 			return errRoleChanged
 		}
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-released:
+		case <-visible:
 		}
 	}
 }

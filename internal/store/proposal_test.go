@@ -57,7 +57,8 @@ func TestLargeProposalIsRepeatedOnlyAfterAProbeHasPassedIt(t *testing.T) {
 	for range 3 {
 		now = now.Add(serving.ReproposeDelay)
 		token, isDue, isProbe := table.beginAttempt(large, now, false)
-		if probeToken = token; !isDue || !isProbe {
+		probeToken = token
+		if !isDue || !isProbe {
 			t.Fatalf("a queued proposal has isDue %t and isProbe %t, expected a probe", isDue, isProbe)
 		}
 	}
@@ -82,7 +83,9 @@ func TestProposalThatIsOvertakenDuringItsEncodingIsNotRepeated(t *testing.T) {
 
 func TestBatchOfSmallWritesIsTooLargeToRepeat(t *testing.T) {
 	write := &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte("key"), Value: make([]byte, maxRepeatedBytes/2)}}}
-	if isTooLargeToRepeat(&state.Command{Request: write}) || !isTooLargeToRepeat(&state.Command{Writes: []*kv.Request{write, write}}) {
-		t.Errorf("with a limit of %d bytes, expected one write of half that to be repeated, and not two", maxRepeatedBytes)
+	if isTooLargeToRepeat(&state.Command{Request: write}) ||
+		!isTooLargeToRepeat(&state.Command{Writes: []*kv.Request{write, write}}) {
+		t.Errorf("with a limit of %d bytes, expected one write of half that to be repeated, and not two",
+			maxRepeatedBytes)
 	}
 }

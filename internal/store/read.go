@@ -14,15 +14,16 @@ func (n *Node) read(ctx context.Context, request *kv.Request, senderEpoch replic
 	attempt := serving.Attempt{Request: request, SenderEpoch: senderEpoch}
 	for {
 		v := n.current.Load()
-		step := attempt.BeginRead(v.View, request.Monotonic && n.raft.GetState().Recovering, n.health.canStandbyRead.Load())
+		step := attempt.BeginRead(v.View, request.Monotonic && n.raft.GetState().Recovering,
+			n.health.canStandbyRead.Load())
 		if response, err := n.runAttempt(ctx, v, &attempt, step); !errors.Is(err, errRoleChanged) {
 			return response, err
 		}
 	}
 }
 
-// readReleased answers request at or after the released position of v.
-func (n *Node) readReleased(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
+// readVisible answers request at or after the visible position of v.
+func (n *Node) readVisible(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
 	if request.InspectLease == nil && request.ListLeases == nil {
 		scan := longRead{ctx: ctx, slots: longReadSlots}
 		defer scan.releaseSlot()
@@ -31,7 +32,7 @@ func (n *Node) readReleased(ctx context.Context, v *view, request *kv.Request) (
 	if err := v.CheckLeaseReply(request); err != nil {
 		return nil, err
 	}
-	// Leases have no history: read the latest state, and wait for its release.
+	// Leases have no history: read the latest state, and wait for its visibility.
 	response := &kv.Response{}
 	n.mutex.Lock()
 	latest := n.current.Load()
@@ -44,7 +45,8 @@ func (n *Node) readReleased(ctx context.Context, v *view, request *kv.Request) (
 		response.Leases = listLeases()
 	}
 	response.Revision = latest.Position.Revision
-	if err := n.waitUntilReleased(ctx, state.Result{Sequence: latest.Position.Sequence, Origin: v.Local.Origin}); err != nil {
+	if err := n.waitUntilVisible(ctx,
+		state.Result{Sequence: latest.Position.Sequence, Origin: v.Local.Origin}); err != nil {
 		return nil, err
 	}
 	return response, nil

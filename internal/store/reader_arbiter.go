@@ -15,7 +15,8 @@ const (
 )
 
 // readerArbiter gives the changes to one bridge, and holds the calls of the others until that one is late.
-// It is only an optimization, since duplicates are harmless; see journal/busy-is-not-dead.md. The zero value is ready to use.
+// It is only an optimization, since duplicates are harmless; see journal/busy-is-not-dead.md. The zero value is ready
+// to use.
 type readerArbiter struct {
 	mutex    sync.Mutex
 	active   string

@@ -28,14 +28,16 @@ func TestBridgeIsReplacedOnlyIfTheLagGrows(t *testing.T) {
 				t.Fatalf("%s: the active bridge was held", name)
 			}
 			if arbiter.admitReader(now, held, lag) {
-				if active, held, count = held, active, count+1; count == 1 {
+				active, held, count = held, active, count+1
+				if count == 1 {
 					first = elapsed
 				}
 			}
 			lag += test.lagChange
 		}
 		if count != test.expectedCount || first != test.expectedFirst {
-			t.Errorf("%s: %d replacements from %v on, expected %d from %v on", name, count, first, test.expectedCount, test.expectedFirst)
+			t.Errorf("%s: %d replacements from %v on, expected %d from %v on", name, count, first, test.expectedCount,
+				test.expectedFirst)
 		}
 	}
 }

@@ -26,7 +26,8 @@ const (
 	// confirmTimeout leaves room for the two round trips that replace a relay.
 	confirmTimeout = 2 * time.Second
 	probeInterval  = 100 * time.Millisecond
-	// transferTimeout is how long a relay keeps its requests after a large message's last progress. It spans several acknowledgements.
+	// transferTimeout is how long a relay keeps its requests after a large message's last progress. It spans several
+	// acknowledgements.
 	transferTimeout = 500 * time.Millisecond
 )
 
@@ -47,7 +48,8 @@ type relaySet struct {
 	warnOnce sync.Once
 
 	reportMutex sync.Mutex
-	// reportedAt is when a bridge last reported a PeerSilence, and peerHeardAt the latest frame of the other cluster that any report shows.
+	// reportedAt is when a bridge last reported a PeerIdleTime, and peerHeardAt the latest frame of the other cluster
+	// that any report shows.
 	reportedAt, peerHeardAt time.Time
 }
 
@@ -76,7 +78,8 @@ func (s *relaySet) setAddresses(addresses []string) {
 }
 
 // recordWinner prefers winner if it has beaten the preferred relay, and aborts the requests that wait at any other.
-// A relay that is transferring a large message keeps them: the message has delayed its Confirm, and would delay the winner's too.
+// A relay that is transferring a large message keeps them: the message has delayed its Confirm, and would delay the
+// winner's too.
 func (s *relaySet) recordWinner(winner, preferred *relay) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -95,26 +98,29 @@ func (s *relaySet) recordWinner(winner, preferred *relay) {
 // confirm asks the other cluster for a confirmation, and prefers the relay that leads to the other member of v's link.
 func (s *relaySet) confirm(ctx context.Context, v *view, logger *slog.Logger) (*replication.Confirmation, error) {
 	relays := s.getRelays()
-	reply, winner, err := hedge.Call(ctx, relays, hedge.DefaultDelay, func(ctx context.Context, candidate *relay) (*replication.Confirmation, error) {
-		reply, err := candidate.Destination.Confirm(ctx, &replication.Empty{})
-		if err == nil && candidate != relays[0] {
-			// When a stall of the other cluster ends, all relays answer at once. Only a second round trip shows that the preferred one is at fault.
-			reply, err = candidate.Destination.Confirm(ctx, &replication.Empty{})
-		}
-		if err != nil {
-			return nil, err
-		}
-		mismatch := v.Control.Link.CheckConfirmation(v.Name, reply)
-		if mismatch == nil {
-			return reply, nil
-		}
-		if reply.Phase == replication.PhaseReady {
-			s.warnOnce.Do(func() {
-				logger.Warn("a relay leads to the wrong cluster; check the bridges' addresses, and that each has the running plan", "error", mismatch)
-			})
-		}
-		return nil, kv.NewError(kv.CodeUnavailable, "the relay leads to the wrong cluster: %v", mismatch)
-	})
+	reply, winner, err := hedge.Call(ctx, relays, hedge.DefaultDelay,
+		func(ctx context.Context, candidate *relay) (*replication.Confirmation, error) {
+			reply, err := candidate.Destination.Confirm(ctx, &replication.Empty{})
+			if err == nil && candidate != relays[0] {
+				// When a stall of the other cluster ends, all relays answer at once. Only a second round trip shows
+				// that the preferred one is at fault.
+				reply, err = candidate.Destination.Confirm(ctx, &replication.Empty{})
+			}
+			if err != nil {
+				return nil, err
+			}
+			mismatch := v.Control.Link.CheckConfirmation(v.Name, reply)
+			if mismatch == nil {
+				return reply, nil
+			}
+			if reply.Phase == replication.PhaseReady {
+				s.warnOnce.Do(func() {
+					logger.Warn("a relay leads to the wrong cluster; check the bridges' addresses, and that each has "+
+						"the running plan", "error", mismatch)
+				})
+			}
+			return nil, kv.NewError(kv.CodeUnavailable, "the relay leads to the wrong cluster: %v", mismatch)
+		})
 	if err == nil {
 		s.recordWinner(winner, relays[0])
 	}
@@ -122,7 +128,8 @@ func (s *relaySet) confirm(ctx context.Context, v *view, logger *slog.Logger) (*
 }
 
 // forward sends request to the other cluster once. It returns errRoleChanged if the caller should route again:
-// that cluster is not the primary, this one's role changed, or the path failed. No other layer repeats a forwarded request.
+// that cluster is not the primary, this one's role changed, or the path failed. No other layer repeats a forwarded
+// request.
 func (n *Node) forward(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
 	if canRelayInBatch(v, request) {
 		return n.relayInBatch(ctx, v, request)
@@ -131,7 +138,9 @@ func (n *Node) forward(ctx context.Context, v *view, request *kv.Request) (*kv.R
 }
 
 // callRelay calls method at the preferred relay of n, with the errors of forward.
-func callRelay[Q, R any](ctx context.Context, n *Node, v *view, method func(addressedRelay, context.Context, *Q) (*R, error), request *Q) (*R, error) {
+func callRelay[Q, R any](
+	ctx context.Context, n *Node, v *view, method func(addressedRelay, context.Context, *Q) (*R, error), request *Q,
+) (*R, error) {
 	relays := n.relays.getRelays()
 	if len(relays) == 0 {
 		return nil, kv.NewError(kv.CodeUnavailable, "cluster %s has no bridge to forward the request to", v.Name)
@@ -192,12 +201,13 @@ func (n *Node) runProbes(ctx context.Context) {
 	})
 }
 
-// recordPeerSilence records request, which may be nil, and returns for how long the bridges had not heard the other cluster at their last report.
-func (s *relaySet) recordPeerSilence(now time.Time, request *replication.StatusRequest) time.Duration {
+// recordPeerIdleTime records request, which may be nil, and returns for how long the bridges had not heard the other
+// cluster at their last report.
+func (s *relaySet) recordPeerIdleTime(now time.Time, request *replication.StatusRequest) time.Duration {
 	s.reportMutex.Lock()
 	defer s.reportMutex.Unlock()
-	if request != nil && request.PeerSilence > 0 {
-		if heardAt := now.Add(-request.PeerSilence); heardAt.After(s.peerHeardAt) {
+	if request != nil && request.PeerIdleTime > 0 {
+		if heardAt := now.Add(-request.PeerIdleTime); heardAt.After(s.peerHeardAt) {
 			s.peerHeardAt = heardAt
 		}
 		s.reportedAt = now
@@ -205,13 +215,13 @@ func (s *relaySet) recordPeerSilence(now time.Time, request *replication.StatusR
 	return s.reportedAt.Sub(s.peerHeardAt)
 }
 
-// fillStatus sets status.RelaySilence in the answer to request. It needs status.PeerContactAge.
+// fillStatus sets status.RelayIdleTime in the answer to request. It needs status.PeerContactAge.
 func (s *relaySet) fillStatus(request *replication.StatusRequest, status *replication.Status) {
-	silence := status.PeerContactAge
+	idleTime := status.PeerContactAge
 	for _, candidate := range s.getRelays() {
-		silence = min(silence, time.Since(candidate.Destination.GetLastArrival()))
+		idleTime = min(idleTime, time.Since(candidate.Destination.GetLastArrival()))
 	}
-	status.RelaySilence = min(status.PeerContactAge, max(silence, s.recordPeerSilence(time.Now(), request)))
+	status.RelayIdleTime = min(status.PeerContactAge, max(idleTime, s.recordPeerIdleTime(time.Now(), request)))
 }
 
 // Confirm implements replication.Relay.
@@ -222,7 +232,9 @@ func (n *Node) Confirm(ctx context.Context, _ *replication.Empty) (*replication.
 	}
 	v := n.current.Load()
 	if isBusy {
-		return &replication.Confirmation{IsBusy: true, Keyspace: v.Control.Link.Keyspace, Cluster: v.Name, Instance: n.GetInstance()}, nil
+		return &replication.Confirmation{
+			IsBusy: true, Keyspace: v.Control.Link.Keyspace, Cluster: v.Name, Instance: n.GetInstance(),
+		}, nil
 	}
 	if v.isRecovering {
 		return nil, n.newCatchingUpError()

@@ -30,7 +30,8 @@ type relayedWrite struct {
 	err      error
 }
 
-// relayCall is the writes of one group in one round. The primary admits each group separately, so no group waits for another.
+// relayCall is the writes of one group in one round. The primary admits each group separately, so no group waits for
+// another.
 type relayCall struct {
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -51,7 +52,8 @@ func (c *relayCall) releaseHolder() {
 // canRelayInBatch reports whether request fits a batch, and every party of v's link knows batches.
 func canRelayInBatch(v *view, request *kv.Request) bool {
 	var usage replication.BatchUsage
-	return v.Control.GetFeatureVersion() >= version.Version4 && v.SharesStream(&v.Peer.Confirmation) && usage.TryAdd(request)
+	return v.Control.GetFeatureVersion() >= version.Version4 && v.SharesStream(&v.Peer.Confirmation) &&
+		usage.TryAdd(request)
 }
 
 // relayInBatch is forward for a request that satisfies canRelayInBatch.
@@ -74,7 +76,8 @@ func (n *Node) relayInBatch(ctx context.Context, v *view, request *kv.Request) (
 	return nil, cmp.Or(ctx.Err(), errRoleChanged)
 }
 
-// relayRound sends writes. It returns with the first answer, so a group that the primary delays holds up no later round.
+// relayRound sends writes. It returns with the first answer, so a group that the primary delays holds up no later
+// round.
 func (n *Node) relayRound(ctx context.Context, writes []*relayedWrite) (struct{}, error) {
 	calls := groupIntoCalls(ctx, writes)
 	if len(calls) == 0 {
@@ -105,7 +108,8 @@ func groupIntoCalls(ctx context.Context, writes []*relayedWrite) (calls []*relay
 			call.usage.TryAdd(write.request)
 			open[key] = call
 		}
-		if call.holderCount.Add(1); !write.call.CompareAndSwap(nil, call) {
+		call.holderCount.Add(1)
+		if !write.call.CompareAndSwap(nil, call) {
 			call.holderCount.Add(-1)
 			if len(call.writes) == 0 {
 				// Nothing else releases the context of a call that is never sent.
@@ -114,7 +118,8 @@ func groupIntoCalls(ctx context.Context, writes []*relayedWrite) (calls []*relay
 			}
 			continue
 		}
-		if call.writes = append(call.writes, write); len(call.writes) == 1 {
+		call.writes = append(call.writes, write)
+		if len(call.writes) == 1 {
 			calls = append(calls, call)
 		}
 	}
@@ -125,13 +130,17 @@ func groupIntoCalls(ctx context.Context, writes []*relayedWrite) (calls []*relay
 func (n *Node) sendRelayCall(call *relayCall) error {
 	defer call.cancel()
 	v := call.writes[0].view
-	batch := &replication.WriteBatch{Epoch: v.Control.Configuration.Epoch, Keyspace: v.Control.Link.Keyspace, Writes: make([]*kv.Request, len(call.writes))}
+	batch := &replication.WriteBatch{
+		Epoch: v.Control.Configuration.Epoch, Keyspace: v.Control.Link.Keyspace,
+		Writes: make([]*kv.Request, len(call.writes)),
+	}
 	for index, write := range call.writes {
 		batch.Writes[index] = write.request
 	}
 	reply, err := callRelay(call.ctx, n, v, addressedRelay.ForwardWrites, batch)
 	if err == nil && len(reply.Results) != len(call.writes) {
-		err = kv.NewError(kv.CodeUnavailable, "a batch of %d writes was answered for %d", len(call.writes), len(reply.Results))
+		err = kv.NewError(kv.CodeUnavailable, "a batch of %d writes was answered for %d", len(call.writes),
+			len(reply.Results))
 	}
 	for index, write := range call.writes {
 		switch {

@@ -34,7 +34,9 @@ type groupHoldingRelay struct {
 	batchCount, heldCount atomic.Int64
 }
 
-func (r *groupHoldingRelay) ForwardWrites(ctx context.Context, batch *replication.WriteBatch) (*replication.WriteResults, error) {
+func (r *groupHoldingRelay) ForwardWrites(
+	ctx context.Context, batch *replication.WriteBatch,
+) (*replication.WriteResults, error) {
 	if batch.Writes[0].Group != "held" {
 		r.batchCount.Add(1)
 		return r.Relay.ForwardWrites(ctx, batch)
@@ -56,7 +58,9 @@ func TestRelayedWritesShareCallsAndEachGetsItsOwnResult(t *testing.T) {
 	var writers, heldWriters sync.WaitGroup
 	for index := range writeCount {
 		key := fmt.Sprint("key", index)
-		request := &kv.Request{Group: fmt.Sprint("group", index%2), Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{newPut(key, key).Op}}}}
+		request := &kv.Request{
+			Group: fmt.Sprint("group", index%2), Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{newPut(key, key).Op}}},
+		}
 		switch index % 10 {
 		case 1, 2:
 			request.Op.Txn.Then = append(request.Op.Txn.Then, newGet(key).Op)
@@ -80,9 +84,12 @@ func TestRelayedWritesShareCallsAndEachGetsItsOwnResult(t *testing.T) {
 				return
 			}
 			stored, readErr := s.source.nodes[0].Do(ctx, newGet(key))
-			if err != nil || readErr != nil || len(stored.Result.Range.KVs) != 1 || stored.Result.Range.KVs[0].ModRevision != response.Revision {
-				t.Errorf("the put of %s returned %+v and %v, and its read %+v and %v", key, response, err, stored, readErr)
-			} else if results := response.Result.Txn.Results; len(results) > 1 && string(results[1].Range.KVs[0].Value) != key {
+			if err != nil || readErr != nil || len(stored.Result.Range.KVs) != 1 ||
+				stored.Result.Range.KVs[0].ModRevision != response.Revision {
+				t.Errorf("the put of %s returned %+v and %v, and its read %+v and %v", key, response, err, stored,
+					readErr)
+			} else if results := response.Result.Txn.Results; len(results) > 1 &&
+				string(results[1].Range.KVs[0].Value) != key {
 				t.Errorf("the transaction of %s read %+v", key, results[1].Range.KVs)
 			}
 		})
@@ -94,7 +101,9 @@ func TestRelayedWritesShareCallsAndEachGetsItsOwnResult(t *testing.T) {
 	testsupport.WaitUntil(t, testTimeout, "a batch is held", func() bool { return relay.heldCount.Load() > 0 })
 	cancelHeld()
 	heldWriters.Wait()
-	testsupport.WaitUntil(t, testTimeout, "the calls without a caller have ended", func() bool { return relay.heldCount.Load() == 0 })
+	testsupport.WaitUntil(t, testTimeout, "the calls without a caller have ended", func() bool {
+		return relay.heldCount.Load() == 0
+	})
 }
 
 func TestNegativeTimeoutFailsNoRelayedWrite(t *testing.T) {

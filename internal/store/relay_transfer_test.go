@@ -42,7 +42,8 @@ func TestForwardIsAbortedOnlyAfterItsTransferStops(t *testing.T) {
 			relays.recordWinner(idle, busy)
 			synctest.Wait()
 		}
-		if delay := time.Since(transferEnd); delay < 0 || len(results) == 0 || !errors.Is(<-results, kv.ErrUnavailable) {
+		if delay := time.Since(transferEnd); delay < 0 || len(results) == 0 ||
+			!errors.Is(<-results, kv.ErrUnavailable) {
 			t.Errorf("the wait ended %s after the transfer, expected an abort within 1 s after it", delay)
 		}
 	})

@@ -28,12 +28,20 @@ func TestUpgradeWaitsOnlyForPlannedBridges(t *testing.T) {
 		replies  replies
 		expected version.Number
 	}{
-		"removed":            {replies{"a": {SupportedVersion: 3, PlannedRelays: "a"}}, 3},
-		"removed but runs":   {replies{"a": {SupportedVersion: 3, PlannedRelays: "a"}, "b": {SupportedVersion: 2}, "c": {SupportedVersion: 3}}, 2},
-		"down":               {replies{"a": {SupportedVersion: 3, PlannedRelays: "a b"}}, 0},
-		"in one plan of two": {replies{"a": {SupportedVersion: 3, PlannedRelays: "a b"}, "b": {SupportedVersion: 3, PlannedRelays: "a b c"}}, 0},
-		"unknown plan":       {replies{"a": {SupportedVersion: 3}}, 0},
-		"no answer":          {nil, 0},
+		"removed": {replies{"a": {SupportedVersion: 3, PlannedRelays: "a"}}, 3},
+		"removed but runs": {
+			replies{
+				"a": {SupportedVersion: 3, PlannedRelays: "a"}, "b": {SupportedVersion: 2}, "c": {SupportedVersion: 3},
+			}, 2,
+		},
+		"down": {replies{"a": {SupportedVersion: 3, PlannedRelays: "a b"}}, 0},
+		"in one plan of two": {
+			replies{
+				"a": {SupportedVersion: 3, PlannedRelays: "a b"}, "b": {SupportedVersion: 3, PlannedRelays: "a b c"},
+			}, 0,
+		},
+		"unknown plan": {replies{"a": {SupportedVersion: 3}}, 0},
+		"no answer":    {nil, 0},
 	} {
 		relays := relaySet{dial: func(address string) RelayClient { return stubRelay{reply: test.replies[address]} }}
 		relays.setAddresses([]string{"a", "b", "c"})

@@ -61,7 +61,8 @@ func (n *Node) applyCommands(index uint64, commands []state.Command) ([]state.Re
 		}
 		results[i] = n.machine.Apply(command)
 		// An entry can hold a thousand writes, whose large replies only the proposing nodes need.
-		if response := results[i].Response; response != nil && response.Result.GetSize() > replication.MaxAmplificationBytes && !n.proposals.hasWaiter(command.Token) {
+		if response := results[i].Response; response != nil &&
+			response.Result.GetSize() > replication.MaxAmplificationBytes && !n.proposals.hasWaiter(command.Token) {
 			results[i].Response = nil
 		}
 		if command.Control != nil && command.Control.BeginSeed != nil && results[i].Error == nil {
@@ -112,7 +113,8 @@ func (n *Node) updatePeer(update func(*state.PeerState)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	before := n.peer
-	if update(&n.peer); n.peer != before {
+	update(&n.peer)
+	if n.peer != before {
 		n.publishView()
 	}
 }
@@ -127,17 +129,20 @@ func (n *Node) publishView() {
 		next.role, n.endRole = context.WithCancel(context.Background())
 		n.relays.setAddresses(next.Control.Link.GetMember(next.Name).Relays)
 		n.config.Logger.Info("role changed", "phase", next.Control.Phase, "epoch", next.Control.Configuration.Epoch,
-			"primary", next.Control.Configuration.Primary, "mode", next.Control.Configuration.Mode, "link", next.Control.Link.State,
-			"seed", next.Control.Link.SeedID, "superseded", next.IsSuperseded(), "unproven", next.Control.IsUnproven(), "revision", next.Position.Revision)
+			"primary", next.Control.Configuration.Primary, "mode", next.Control.Configuration.Mode, "link",
+			next.Control.Link.State,
+			"seed", next.Control.Link.SeedID, "superseded", next.IsSuperseded(), "unproven",
+			next.Control.IsUnverified(), "revision", next.Position.Revision)
 	} else {
 		next.role = previous.role
 	}
+	n.grace.recordFirstLease(previous, next)
 	n.current.Store(next)
 	if previous != nil && next.Keys != previous.Keys {
 		n.hub.ReplaceStore(next.Keys)
 	}
 	if next.IsReady() && !next.isRecovering {
-		n.hub.Advance(next.GetReleased().Revision, next.GetCompaction())
+		n.hub.Advance(next.GetVisible().Revision, next.GetCompaction())
 	}
 	if previous == nil {
 		return
@@ -145,9 +150,9 @@ func (n *Node) publishView() {
 	if roleChanged {
 		endPreviousRole()
 	}
-	if roleChanged || next.isRecovering != previous.isRecovering || next.GetReleased() != previous.GetReleased() {
-		n.released.fire()
-		n.releases.fire(next.GetReleased().Sequence)
+	if roleChanged || next.isRecovering != previous.isRecovering || next.GetVisible() != previous.GetVisible() {
+		n.visible.fire()
+		n.releases.fire(next.GetVisible().Sequence)
 	}
 	if roleChanged || next.isRecovering != previous.isRecovering || next.Local.Origin != previous.Local.Origin {
 		n.releases.fire(math.MaxUint64)

@@ -12,8 +12,11 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// runAttempt takes the steps of attempt, which began at v with step. It returns errRoleChanged if the caller should begin another.
-func (n *Node) runAttempt(ctx context.Context, v *view, attempt *serving.Attempt, step serving.Step) (*kv.Response, error) {
+// runAttempt takes the steps of attempt, which began at v with step. It returns errRoleChanged if the caller should
+// begin another.
+func (n *Node) runAttempt(
+	ctx context.Context, v *view, attempt *serving.Attempt, step serving.Step,
+) (*kv.Response, error) {
 	for latest := v; ; {
 		var confirmation *replication.Confirmation
 		var response *kv.Response
@@ -23,7 +26,7 @@ func (n *Node) runAttempt(ctx context.Context, v *view, attempt *serving.Attempt
 			err = n.raft.ReadBarrier(ctx)
 		case serving.Confirm, serving.ConfirmAndPassBarrier:
 			confirmation, err = n.waitForConfirmation(ctx, v, step.Action == serving.ConfirmAndPassBarrier)
-		case serving.AwaitRelease:
+		case serving.AwaitVisibility:
 			err = n.waitForSequence(ctx, v, step.Sequence, step.Timeout)
 		case serving.Propose:
 			if response, err = n.writeLocally(ctx, v, attempt.Request); !errors.Is(err, errRoleChanged) {
@@ -37,7 +40,7 @@ func (n *Node) runAttempt(ctx context.Context, v *view, attempt *serving.Attempt
 			if latest.isRecovering {
 				return nil, cmp.Or(n.waitUntilRecovered(ctx), errRoleChanged)
 			}
-			return n.readReleased(ctx, latest, attempt.Request)
+			return n.readVisible(ctx, latest, attempt.Request)
 		case serving.Fail:
 			return nil, step.Error
 		case serving.Retry:
@@ -50,7 +53,9 @@ func (n *Node) runAttempt(ctx context.Context, v *view, attempt *serving.Attempt
 			return nil, err
 		}
 		latest = n.current.Load()
-		step = attempt.Continue(serving.Outcome{View: latest.View, HasRoleChanged: latest.role != v.role, Confirmation: confirmation})
+		step = attempt.Continue(serving.Outcome{
+			View: latest.View, HasRoleChanged: latest.role != v.role, Confirmation: confirmation,
+		})
 	}
 }
 
@@ -68,7 +73,9 @@ func waitForSignal(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 }
 
 // waitForConfirmation returns nil if the other cluster gave none, or the role of v ended first.
-func (n *Node) waitForConfirmation(ctx context.Context, v *view, passesBarrier bool) (*replication.Confirmation, error) {
+func (n *Node) waitForConfirmation(
+	ctx context.Context, v *view, passesBarrier bool,
+) (*replication.Confirmation, error) {
 	round, _ := n.confirmations.join()
 	if passesBarrier {
 		if err := n.raft.ReadBarrier(ctx); err != nil {
@@ -85,19 +92,22 @@ func (n *Node) waitForConfirmation(ctx context.Context, v *view, passesBarrier b
 	}
 }
 
-// waitForSequence returns once sequence is released, the role of v has ended, or timeout, unless 0, has passed.
-func (n *Node) waitForSequence(ctx context.Context, v *view, sequence replication.Sequence, timeout time.Duration) error {
+// waitForSequence returns once sequence is visible, the role of v has ended, or timeout, unless 0, has passed.
+func (n *Node) waitForSequence(
+	ctx context.Context, v *view, sequence replication.Sequence, timeout time.Duration,
+) error {
 	for deadline := time.Now().Add(timeout); ; {
-		released := n.releases.subscribe(sequence)
-		if latest := n.current.Load(); latest.role != v.role || latest.GetReleased().Sequence >= sequence {
+		visible := n.releases.subscribe(sequence)
+		if latest := n.current.Load(); latest.role != v.role || latest.GetVisible().Sequence >= sequence {
 			return nil
 		}
 		if timeout != 0 {
-			if timeout = time.Until(deadline); timeout <= 0 {
+			timeout = time.Until(deadline)
+			if timeout <= 0 {
 				return nil
 			}
 		}
-		if err := waitForSignal(ctx, released, timeout); err != nil {
+		if err := waitForSignal(ctx, visible, timeout); err != nil {
 			return err
 		}
 	}

@@ -4,23 +4,36 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/store/serving"
 	"github.com/zorvanne/cutover/kv"
 )
 
 // DoBatch implements kv.BatchService. See journal/gateway-batches.md.
-func (n *Node) DoBatch(ctx context.Context, requests []*kv.Request, responses []*kv.Response) {
+func (n *Node) DoBatch(ctx context.Context, requests []*kv.Request, responses []*kv.Response) error {
 	for _, request := range requests {
 		if request.Validate() != nil {
-			return
+			return nil //nolint:nilerr // Do reports the error of that request.
 		}
 	}
 	if requests[0].Renew != nil {
 		n.renewTogether(ctx, requests, responses)
-	} else {
-		n.readTogether(ctx, requests, responses)
+		return nil
 	}
+	if _, step := n.beginBarrier(n.current.Load(), requests[0].Group); step.Action == serving.Forward ||
+		n.load.Load().ReadDelay > 0 {
+		return nil
+	}
+	group := requests[0].Group
+	if group == "" && requests[0].GroupEpoch != 0 {
+		group = kv.DefaultGroup
+	}
+	permit, err := n.admission.AcquireBatch(ctx, cmp.Or(group, kv.GatewayGroup), getClass(requests[0], false),
+		len(requests), 0)
+	if err != nil {
+		return err
+	}
+	n.admission.Release(permit, n.readTogether(ctx, requests, responses))
+	return nil
 }
 
 func (n *Node) renewTogether(ctx context.Context, requests []*kv.Request, responses []*kv.Response) {
@@ -39,36 +52,28 @@ func (n *Node) renewTogether(ctx context.Context, requests []*kv.Request, respon
 	}
 }
 
+// beginBarrier begins a linearizable read of the current revision.
+func (n *Node) beginBarrier(v *view, group string) (*serving.Attempt, serving.Step) {
+	barrier := &serving.Attempt{Request: &kv.Request{GetRevision: &kv.RevisionRequest{}, Group: group}}
+	return barrier, barrier.BeginRead(v.View, false, n.health.canStandbyRead.Load())
+}
+
 // readTogether reads the current revision linearizably, after every request has arrived. A monotonic read from
 // that revision on is then as recent as a linearizable one, and needs no wait of its own.
-func (n *Node) readTogether(ctx context.Context, requests []*kv.Request, responses []*kv.Response) {
-	if n.load.Load().ReadDelay > 0 {
-		return
-	}
-	group := requests[0].Group
-	if group == "" && requests[0].GroupEpoch != 0 {
-		group = kv.DefaultGroup
-	}
-	permit, err := n.admission.Acquire(ctx, cmp.Or(group, kv.GatewayGroup), admission.Read,
-		admission.GetBatchSize(len(requests), 0))
-	if err != nil {
-		return
-	}
-	replySize := 0
-	defer func() { n.admission.Release(permit, replySize) }()
+func (n *Node) readTogether(ctx context.Context, requests []*kv.Request, responses []*kv.Response) (replySize int) {
 	first := n.current.Load()
-	barrier := serving.Attempt{Request: &kv.Request{GetRevision: &kv.RevisionRequest{}, Group: requests[0].Group}}
-	step := barrier.BeginRead(first.View, false, n.health.canStandbyRead.Load())
+	barrier, step := n.beginBarrier(first, requests[0].Group)
 	if step.Action == serving.Forward {
-		return
+		return 0
 	}
-	current, err := n.runAttempt(ctx, first, &barrier, step)
+	current, err := n.runAttempt(ctx, first, barrier, step)
 	v := n.current.Load()
 	if err != nil || v.role != first.role || v.isRecovering {
-		return
+		return 0
 	}
 	isRecovering := n.raft.GetState().Recovering
-	for index, request := range requests {
+	for index := range v.VisitRequests(requests) {
+		request := requests[index]
 		monotonic := *request
 		monotonic.Monotonic, monotonic.Floor = true, max(request.Floor, current.Revision)
 		monotonic.MaxReplyBytes = int64(min(request.GetMaxReplyBytes(), kv.MaxBatchedReplyBytes))
@@ -76,9 +81,10 @@ func (n *Node) readTogether(ctx context.Context, requests []*kv.Request, respons
 		if attempt.BeginRead(v.View, isRecovering, false).Action != serving.Read {
 			continue
 		}
-		if response, err := n.readReleased(ctx, v, &monotonic); err == nil {
+		if response, err := n.readVisible(ctx, v, &monotonic); err == nil {
 			responses[index] = response
 			replySize += response.Result.GetSize()
 		}
 	}
+	return replySize
 }

@@ -14,7 +14,7 @@ import (
 // executeBatch returns the responses of the node with the given index.
 func (c *testCluster) executeBatch(ctx context.Context, index int, requests ...*kv.Request) []*kv.Response {
 	responses := make([]*kv.Response, len(requests))
-	c.nodes[index].DoBatch(ctx, requests, responses)
+	_ = c.nodes[index].DoBatch(ctx, requests, responses)
 	return responses
 }
 
@@ -30,7 +30,8 @@ func TestBatchedReadsAreLinearizableOnBothClusters(t *testing.T) {
 			for round, answeredCount := 0, 0; answeredCount < 12; round++ {
 				value := fmt.Sprint(round)
 				written := writer.do(newPut("key", value))
-				responses := reader.executeBatch(reader.newContext(), round%nodeCount, newGet("key"), newGet("missing"), newGet("large"), fromTheFuture)
+				responses := reader.executeBatch(reader.newContext(), round%nodeCount, newGet("key"), newGet("missing"),
+					newGet("large"), fromTheFuture)
 				if responses[0] == nil {
 					if round > 1000 {
 						t.Fatalf("%s answers no batch", reader.name)
@@ -38,8 +39,10 @@ func TestBatchedReadsAreLinearizableOnBothClusters(t *testing.T) {
 					continue
 				}
 				answeredCount++
-				if pair := responses[0].Result.Range.KVs[0]; string(pair.Value) != value || responses[0].Revision < written.Revision {
-					t.Fatalf("%s answered %+v after the write of %q at revision %d", reader.name, pair, value, written.Revision)
+				if pair := responses[0].Result.Range.KVs[0]; string(pair.Value) != value ||
+					responses[0].Revision < written.Revision {
+					t.Fatalf("%s answered %+v after the write of %q at revision %d", reader.name, pair, value,
+						written.Revision)
 				}
 				if len(responses[1].Result.Range.KVs) != 0 || responses[2] != nil || responses[3] != nil {
 					t.Fatalf("the other responses are %+v; expected no key, and two that are left to Do", responses[1:])
@@ -56,7 +59,8 @@ func TestBatchedReadsAreLinearizableOnBothClusters(t *testing.T) {
 	s.target.do(newPut("key", "after the partition"))
 	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
 	defer cancel()
-	if responses := s.source.executeBatch(ctx, 1, newGet("key"), newGet("key")); responses[0] != nil || responses[1] != nil {
+	if responses := s.source.executeBatch(ctx, 1, newGet("key"), newGet("key")); responses[0] != nil ||
+		responses[1] != nil {
 		t.Errorf("a node without its peers answered %+v", responses[0])
 	}
 }

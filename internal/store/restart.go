@@ -13,7 +13,8 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// replayedRevisions lists the log entries that took a revision while the node was recovering. It is no longer than the log.
+// replayedRevisions lists the log entries that took a revision while the node was recovering. It is no longer than the
+// log.
 type replayedRevisions struct {
 	mutex   sync.Mutex
 	entries []replayedEntry
@@ -50,9 +51,12 @@ func (r *replayedRevisions) clearIfRecovered(raft *consensus.Node) {
 
 // newRestartCommand implements consensus.Config.NewRestartCommand.
 func (n *Node) newRestartCommand(details consensus.Restart) []byte {
-	restart := &state.RestartCommand{Keyspace: kv.KeyspaceID(n.GetInstance()), FirstUncertain: n.replayed.findFirstAfter(details.ProvenIndex)}
+	restart := &state.RestartCommand{
+		Keyspace: kv.KeyspaceID(n.GetInstance()), FirstUncertain: n.replayed.findFirstAfter(details.VerifiedIndex),
+	}
 	upgrade := n.current.Load().GetRestartUpgrade()
-	return state.EncodeCommand(n.format, state.Command{Restart: restart, Upgrade: upgrade, UnixMicroseconds: details.Time.UnixMicro()})
+	return state.EncodeCommand(n.format,
+		state.Command{Restart: restart, Upgrade: upgrade, UnixMicroseconds: details.Time.UnixMicro()})
 }
 
 // finishRecovery implements consensus.Config.OnRecovered.
@@ -71,9 +75,11 @@ func (n *Node) runStandaloneResume(ctx context.Context) {
 		if v.Control.CanResumeAlone(v.Name) {
 			timeout = replication.StandaloneResumeDelay
 		}
-		if wakeup.WaitForSignal(ctx, v.role.Done(), timeout) == nil && v.role.Err() == nil && v.Control.CanResumeAlone(v.Name) {
+		if wakeup.WaitForSignal(ctx, v.role.Done(), timeout) == nil && v.role.Err() == nil &&
+			v.Control.CanResumeAlone(v.Name) {
 			// Every node proposes it, and an error means that the role has changed or the node is stopping.
-			_, _ = n.commit(ctx, state.Command{Control: &replication.Command{Resume: v.Control.Restart.ID}}, v.role.Done())
+			_, _ = n.commit(ctx, state.Command{Control: &replication.Command{Resume: v.Control.Restart.ID}},
+				v.role.Done())
 		}
 	}
 }

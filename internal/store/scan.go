@@ -24,7 +24,8 @@ func (n *Node) Scan(ctx context.Context, request *replication.ScanRequest) (*rep
 	var listed [replication.ScanBucketCount]bool
 	for _, bucket := range request.ListBuckets {
 		if bucket >= replication.ScanBucketCount {
-			return nil, kv.NewError(kv.CodeInvalidRequest, "scan bucket %d is not below %d", bucket, replication.ScanBucketCount)
+			return nil, kv.NewError(kv.CodeInvalidRequest, "scan bucket %d is not below %d", bucket,
+				replication.ScanBucketCount)
 		}
 		listed[bucket] = true
 	}
@@ -86,7 +87,8 @@ func (s *partScanner) scanPart(from, end []byte, result *replication.ScanResult,
 				result.Keys = append(result.Keys, replication.KeyHash{Key: pairs[i].Key, Hash: hash})
 			}
 		}
-		if from = next; from == nil {
+		from = next
+		if from == nil {
 			return nil
 		}
 		if err := pause(); err != nil {
@@ -97,15 +99,16 @@ func (s *partScanner) scanPart(from, end []byte, result *replication.ScanResult,
 
 func (n *Node) waitForRevision(ctx context.Context, revision kv.Revision) (*view, error) {
 	for {
-		released := n.released.subscribe()
+		visible := n.visible.subscribe()
 		v := n.current.Load()
 		if !v.IsReady() {
-			return nil, kv.NewError(kv.CodeUnavailable, "node %s cannot scan: cluster %s is %s", n.config.Name, v.Name, v.Control.Phase)
+			return nil, kv.NewError(kv.CodeUnavailable, "node %s cannot scan: cluster %s is %s", n.config.Name, v.Name,
+				v.Control.Phase)
 		}
-		if v.GetReleased().Revision >= revision {
+		if v.GetVisible().Revision >= revision {
 			return v, nil
 		}
-		if err := wakeup.WaitForSignal(ctx, released, time.Second); err != nil {
+		if err := wakeup.WaitForSignal(ctx, visible, time.Second); err != nil {
 			return nil, err
 		}
 	}

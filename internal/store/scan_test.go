@@ -30,8 +30,12 @@ func TestScanInPartsCoversEachKeyOnceInOrder(t *testing.T) {
 	for _, hash := range result.BucketHashes {
 		hashSum -= hash
 	}
-	isSorted := slices.IsSortedFunc(result.Keys, func(a, b replication.KeyHash) int { return bytes.Compare(a.Key, b.Key) })
-	if len(expected) <= 20_000 || result.KeyCount != int64(len(expected)) || len(result.Keys) != len(expected) || !isSorted || hashSum != 0 {
-		t.Errorf("the scan counts %d of %d keys and lists %d (sorted: %t), and its hashes differ by %x", result.KeyCount, len(expected), len(result.Keys), isSorted, hashSum)
+	isSorted := slices.IsSortedFunc(result.Keys, func(a, b replication.KeyHash) int {
+		return bytes.Compare(a.Key, b.Key)
+	})
+	if len(expected) <= 20_000 || result.KeyCount != int64(len(expected)) || len(result.Keys) != len(expected) ||
+		!isSorted || hashSum != 0 {
+		t.Errorf("the scan counts %d of %d keys and lists %d (sorted: %t), and its hashes differ by %x",
+			result.KeyCount, len(expected), len(result.Keys), isSorted, hashSum)
 	}
 }

@@ -40,7 +40,8 @@ type seedStage struct {
 	section   uint8
 	writer    *checkpoint.Writer
 	loader    *state.Loader
-	// pending loads and writes the latest chunk while the next one arrives. It owns writer, loader and writtenBytes until Wait returns.
+	// pending loads and writes the latest chunk while the next one arrives. It owns writer, loader and writtenBytes
+	// until Wait returns.
 	pending      *errgroup.Group
 	writtenBytes int64
 }
@@ -125,7 +126,9 @@ func (n *Node) recordSeedStart(seedID replication.SeedID, index uint64) {
 }
 
 // StageSeed implements replication.Endpoint.
-func (n *Node) StageSeed(ctx context.Context, request *replication.StageSeedRequest) (*replication.SeedProgress, error) {
+func (n *Node) StageSeed(
+	ctx context.Context, request *replication.StageSeedRequest,
+) (*replication.SeedProgress, error) {
 	stage := &n.seed
 	stage.mutex.Lock()
 	defer stage.mutex.Unlock()
@@ -168,7 +171,8 @@ func (n *Node) stageIfNext(ctx context.Context, chunk *replication.SeedChunk) er
 func (n *Node) claimSeedStage(request *replication.StageSeedRequest) error {
 	stage, control := &n.seed, &n.current.Load().Control
 	if control.Phase != replication.PhaseSeeding || control.Link.SeedID != request.SeedID {
-		return kv.NewError(kv.CodeRefused, "node %s does not await seed %d: it is %s with seed %d", n.config.Name, request.SeedID, control.Phase, control.Link.SeedID)
+		return kv.NewError(kv.CodeRefused, "node %s does not await seed %d: it is %s with seed %d", n.config.Name,
+			request.SeedID, control.Phase, control.Link.SeedID)
 	}
 	// Until then a restart would replay the previous seed's completion, and need its staged root.
 	if begun := stage.begun.Load(); begun != nil && n.raft.GetState().CheckpointIndex < begun.index {
@@ -201,7 +205,8 @@ func (n *Node) stageChunk(ctx context.Context, chunk *replication.SeedChunk, pro
 		if err := version.CheckSupported("the seed", header.Control.FeatureVersion); err != nil {
 			return kv.NewError(kv.CodeIncompatible, "node %s: %v", n.config.Name, err)
 		}
-		stage.writer, stage.pending = checkpoint.NewWriter(n.config.Disk, *header, state.NewSeedLocal(header)), &errgroup.Group{}
+		stage.writer, stage.pending = checkpoint.NewWriter(n.config.Disk, *header, state.NewSeedLocal(header)),
+			&errgroup.Group{}
 		stage.loader = state.NewLoader(n.config.Cluster, header, state.NewSeedLocal(header))
 	}
 	if err := stage.pending.Wait(); err != nil {
@@ -211,7 +216,8 @@ func (n *Node) stageChunk(ctx context.Context, chunk *replication.SeedChunk, pro
 	stage.section, progress.Next, progress.StagedBytes = chunk.Next.Section, chunk.Next, stage.writtenBytes
 	stage.pending.Go(func() error { return stage.loader.Add(&chunk.Chunk) })
 	stage.pending.Go(func() error {
-		// This node has no writes to protect. If it shares a device with the primary, the bridge sees that in the primary's latency.
+		// This node has no writes to protect. If it shares a device with the primary, the bridge sees that in the
+		// primary's latency.
 		defer n.config.Disk.SuspendPacing()()
 		byteCount, err := stage.writer.Write(ctx, section, chunk.Chunk)
 		stage.writtenBytes += byteCount
@@ -257,7 +263,8 @@ func (n *Node) takeStagedSeed(seedID replication.SeedID) (*state.Machine, error)
 			return machine, nil
 		}
 	}
-	n.config.Logger.Warn("the completed seed is not on this disk; fetching a peer's checkpoint", "seed", seedID, "error", err)
+	n.config.Logger.Warn("the completed seed is not on this disk; fetching a peer's checkpoint", "seed", seedID,
+		"error", err)
 	return nil, consensus.ErrCheckpointRequired
 }
 

@@ -38,7 +38,8 @@ type session struct {
 	active bool
 	// requestedAt is the time of the last updateTally that found hasRequest true.
 	requestedAt time.Time
-	// heardAt is the time of the last message or request, and unansweredSince that of the first notice after the last message.
+	// heardAt is the time of the last message or request, and unansweredSince that of the first notice after the last
+	// message.
 	heardAt, unansweredSince time.Time
 	watchCount               int
 	isClosed                 bool
@@ -164,9 +165,14 @@ func (s *session) poll() (*kv.Update, error) {
 		return nil, kv.NewError(kv.CodeUnavailable, "the session is closed")
 	}
 	noticeChanged, active := notice != s.notice, s.active
-	if s.notice = notice; noticeChanged {
+	// A gateway sends other notices with its next frame. No step waits for their answer, so its clients send none.
+	needsReport := active && (!s.hello.IsMultiplexed || notice.AssignsOtherCluster())
+	isDeferrable := s.hello.IsMultiplexed && !isRequested &&
+		(!noticeChanged || !needsReport && !s.isUrgent(notice) && !s.becomesUsable(notice))
+	s.notice = notice
+	if noticeChanged {
 		now := time.Now()
-		if active && s.unansweredSince.IsZero() {
+		if needsReport && s.unansweredSince.IsZero() {
 			s.unansweredSince = now
 		}
 		s.updateTally(now)
@@ -177,7 +183,9 @@ func (s *session) poll() (*kv.Update, error) {
 	// A new version wakes no session, so the progress timers spread it out.
 	update.Topology = s.topologyCursor.Advance(&s.node.current.Load().Control.Topology)
 	isRequested = isRequested || update.Topology != nil
-	if !isRequested && !noticeChanged && len(update.Watches)+len(update.CaughtUp)+len(update.Ended) == 0 {
+	hasWatchData := len(update.Watches)+len(update.CaughtUp)+len(update.Ended) > 0
+	update.IsPeriodic = isDeferrable && !hasWatchData
+	if !isRequested && !noticeChanged && !hasWatchData {
 		if !isTimerDue {
 			return nil, nil
 		}
@@ -199,9 +207,9 @@ func (s *session) poll() (*kv.Update, error) {
 		update.Notice = new(notice)
 		update.Notice.SessionCount = s.node.sessions.count.Load()
 	}
-	// While events flow, the revision alone keeps the client's floor current.
-	if released := s.node.current.Load().GetReleased(); len(update.Watches) == 0 && released.Revision == update.Progress {
-		update.Sequence = kv.ChangeSequence(released.Sequence)
+	// While events flow, the revision alone keeps the client's minimum revision current.
+	if visible := s.node.current.Load().GetVisible(); len(update.Watches) == 0 && visible.Revision == update.Progress {
+		update.Sequence = kv.ChangeSequence(visible.Sequence)
 	}
 	if active {
 		s.scheduleTick(kv.ProgressInterval)
@@ -239,14 +247,14 @@ func (s *session) updateTally(now time.Time) {
 		next = tally{}
 	case !s.active:
 		next[tallyIdle] = 1
-	case now.Sub(s.heardAt) > silenceTimeout || !s.unansweredSince.IsZero() && now.Sub(s.unansweredSince) > noticeTimeout:
+	case now.Sub(s.heardAt) > idleTimeout || !s.unansweredSince.IsZero() && now.Sub(s.unansweredSince) > noticeTimeout:
 		next[tallyUnresponsive] = 1
 	default:
 		next[tallyActive] = 1
 		if s.hello.IsPoolSession() {
 			next[tallyPool] = 1
 		}
-		if s.notice.Assignment.Cluster != s.notice.Cluster {
+		if s.notice.AssignsOtherCluster() {
 			next[tallyMisplaced] = 1
 		}
 	}

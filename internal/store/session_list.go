@@ -7,7 +7,8 @@ func (n *Node) listSessions() (sessions []replication.Session) {
 	n.sessions.visitSessions(func(string) bool { return true }, func(s *session) {
 		described := replication.Session{
 			Client: s.hello.Client, Group: s.hello.Group, Identity: s.hello.Identity, Address: s.hello.Address,
-			WatchCount: s.tally[tallyWatches], UsesGateway: s.hello.IsMultiplexed, FollowsTopology: s.hello.Topology.NextVersion > 0,
+			WatchCount: s.tally[tallyWatches], UsesGateway: s.hello.IsMultiplexed,
+			FollowsTopology: s.hello.Topology.NextVersion > 0,
 		}
 		switch {
 		case s.hello.IsPoolSession():

@@ -39,7 +39,9 @@ func TestParkedSessionResumesForProgressHeartbeatAndClose(t *testing.T) {
 		isPeriodic  bool
 		expectedErr error
 	}{
-		{"RequestProgress", func() { testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{RequestProgress: true})) }, false, nil},
+		{"RequestProgress", func() {
+			testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{RequestProgress: true}))
+		}, false, nil},
 		{"the heartbeat", func() {}, true, nil},
 		{"Close", session.Close, false, kv.ErrUnavailable},
 	} {
@@ -81,7 +83,8 @@ func TestMultiplexedSessionGetsProgressFromItsConnection(t *testing.T) {
 	}
 	for {
 		update, err := idle.ReceiveOrPark(func() {})
-		if testsupport.RequireNoError(t, err); update == nil {
+		testsupport.RequireNoError(t, err)
+		if update == nil {
 			return
 		}
 		if update.Notice == nil {

@@ -19,11 +19,12 @@ import (
 const (
 	// A client is unresponsive if it leaves a notice unanswered for noticeTimeout,
 	// or sends neither a report nor a request for two report intervals.
-	noticeTimeout  = 1500 * time.Millisecond
-	silenceTimeout = 2*kv.ReportInterval + noticeTimeout
+	noticeTimeout = 1500 * time.Millisecond
+	idleTimeout   = 2*kv.ReportInterval + noticeTimeout
 	// sweepInterval is how often the sessions are checked for those timeouts.
 	sweepInterval = 500 * time.Millisecond
-	// wakesPerCheck spreads the news of a migration or of a node that has become usable, which goes to every client of the site.
+	// wakesPerCheck spreads the news of a migration or of a node that has become usable, which goes to every client of
+	// the site.
 	wakesPerCheck = 100
 	// recentRequestAge exceeds the time from a fault that blocks a request until the node stops serving.
 	recentRequestAge = 5 * time.Second
@@ -58,7 +59,8 @@ type sessionGroup struct {
 
 func (g *sessionGroup) recordEpoch(epoch kv.GroupEpoch) {
 	for epoch <= replication.MaxReportedEpoch {
-		if highest := g.reportedEpoch.Load(); uint64(epoch) <= highest || g.reportedEpoch.CompareAndSwap(highest, uint64(epoch)) {
+		if highest := g.reportedEpoch.Load(); uint64(epoch) <= highest ||
+			g.reportedEpoch.CompareAndSwap(highest, uint64(epoch)) {
 			return
 		}
 	}
@@ -79,7 +81,8 @@ func (t *sessionTable) add(s *session) {
 	if t.groups == nil {
 		t.groups = map[string]*sessionGroup{}
 	}
-	if s.group = t.groups[s.hello.Group]; s.group == nil {
+	s.group = t.groups[s.hello.Group]
+	if s.group == nil {
 		s.group = &sessionGroup{sessions: map[*session]struct{}{}}
 		t.groups[s.hello.Group] = s.group
 	}
@@ -91,7 +94,8 @@ func (t *sessionTable) remove(s *session) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.count.Add(-1)
-	if delete(s.group.sessions, s); len(s.group.sessions) == 0 {
+	delete(s.group.sessions, s)
+	if len(s.group.sessions) == 0 {
 		delete(t.groups, s.hello.Group)
 	}
 }
@@ -119,24 +123,36 @@ func (t *sessionTable) visitSessions(include func(group string) bool, visitor fu
 // Other changes wait for the session's progressTimer, which spreads them out.
 func (t *sessionTable) wakeAffected(previous, inputs serving.NoticeInputs) {
 	isAffected := func(group string) bool {
-		return inputs.IsServing != previous.IsServing || inputs.IsDisconnected != previous.IsDisconnected || inputs.IsLinked && !previous.IsLinked ||
-			inputs.Routes.Get(group) != previous.Routes.Get(group)
+		return inputs.IsServing != previous.IsServing || inputs.IsDisconnected != previous.IsDisconnected ||
+			inputs.IsLinked && !previous.IsLinked || inputs.Routes.Get(group) != previous.Routes.Get(group)
 	}
 	t.visitSessions(isAffected, func(s *session) {
 		notice := inputs.GetNotice(&s.hello)
-		moved := notice.Assignment.Cluster != s.notice.Assignment.Cluster
-		// Requests in progress stay on a session that their client has left, until it reports that it is not Serving.
-		// A client hears that any other idle session has stopped serving as soon as it tries to use it.
-		mustReroute := s.notice.Serving && !notice.Serving && s.hasRecentRequest()
-		isUsable := notice.Serving && !s.notice.Serving || notice.Assignment.Epoch != 0 && s.notice.Assignment.Epoch == 0
-		shouldQueue := isUsable && (notice.Serving || notice.Assignment.Cluster == notice.Cluster) || s.active && notice.Linked && !s.notice.Linked
-		if mustReroute || s.active && (isUsable || moved || notice.Serving != s.notice.Serving || notice.Disconnected && !s.notice.Disconnected) {
+		shouldQueue := s.becomesUsable(notice) && (notice.Serving || !notice.AssignsOtherCluster()) ||
+			s.active && notice.Linked && !s.notice.Linked
+		if s.isUrgent(notice) {
 			s.wake()
 		} else if shouldQueue && !s.isWakeQueued {
 			s.isWakeQueued = true
 			t.queuedWakes = append(t.queuedWakes, s)
 		}
 	})
+}
+
+// becomesUsable reports whether next, unlike the last notice, lets the client use s. The caller holds s.mutex.
+func (s *session) becomesUsable(next kv.Notice) bool {
+	return next.Serving && !s.notice.Serving || next.Assignment.Epoch != 0 && s.notice.Assignment.Epoch == 0
+}
+
+// isUrgent reports whether the client has to act on next at once. The caller holds s.mutex.
+func (s *session) isUrgent(next kv.Notice) bool {
+	if !s.active {
+		// Requests in progress stay on a session that their client has left, until it reports that it is not Serving.
+		// A client hears that any other idle session has stopped serving as soon as it tries to use it.
+		return s.notice.Serving && !next.Serving && s.hasRecentRequest()
+	}
+	return s.becomesUsable(next) || next.Assignment.Cluster != s.notice.Assignment.Cluster ||
+		next.Serving != s.notice.Serving || next.Disconnected && !s.notice.Disconnected
 }
 
 // wakeQueued sends the next queued notices. Those to active sessions make clients dial, and are background work.
@@ -181,9 +197,11 @@ func (t *sessionTable) getCounts() (groups []replication.GroupClients) {
 	defer t.mutex.Unlock()
 	for name, group := range t.groups {
 		counts := replication.GroupClients{
-			Group: name, ActiveCount: group.counts[tallyActive].Load(), UnresponsiveCount: group.counts[tallyUnresponsive].Load(),
-			IdleCount: group.counts[tallyIdle].Load(), MisplacedCount: group.counts[tallyMisplaced].Load(), WatchCount: group.counts[tallyWatches].Load(),
-			PoolCount: group.counts[tallyPool].Load(),
+			Group: name, ActiveCount: group.counts[tallyActive].Load(),
+			UnresponsiveCount: group.counts[tallyUnresponsive].Load(),
+			IdleCount:         group.counts[tallyIdle].Load(), MisplacedCount: group.counts[tallyMisplaced].Load(),
+			WatchCount: group.counts[tallyWatches].Load(),
+			PoolCount:  group.counts[tallyPool].Load(),
 		}
 		if counts != (replication.GroupClients{Group: name}) {
 			counts.ReportedEpoch = kv.GroupEpoch(group.reportedEpoch.Load())

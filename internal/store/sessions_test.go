@@ -13,7 +13,10 @@ func TestNoticeChangeWakesOnlyAffectedSessions(t *testing.T) {
 	const local, remote = "local", "remote"
 	const immediate, queued, heartbeat = "immediately", "from the queue", "by its heartbeat"
 	newInputs := func(assigned kv.ClusterName, isServing bool) serving.NoticeInputs {
-		return serving.NoticeInputs{Cluster: local, IsServing: isServing, Routes: replication.Routes{Default: replication.Route{Home: assigned, Epoch: 1}}}
+		return serving.NoticeInputs{
+			Cluster: local, IsServing: isServing,
+			Routes: replication.Routes{Default: replication.Route{Home: assigned, Epoch: 1}},
+		}
 	}
 	recovering, linked := serving.NoticeInputs{Cluster: local}, newInputs(local, true)
 	linked.IsLinked = true
@@ -39,7 +42,8 @@ func TestNoticeChangeWakesOnlyAffectedSessions(t *testing.T) {
 			table.add(s)
 
 			actual := heartbeat
-			if table.wakeAffected(test.previous, test.next); len(s.ready.GetChannel()) > 0 {
+			table.wakeAffected(test.previous, test.next)
+			if len(s.ready.GetChannel()) > 0 {
 				actual = immediate
 			} else if table.wakeQueued(1); len(s.ready.GetChannel()) > 0 {
 				actual = queued
@@ -51,7 +55,8 @@ func TestNoticeChangeWakesOnlyAffectedSessions(t *testing.T) {
 	}
 }
 
-// After a forced rollback, a client can leave the target before that stops serving. Its blocked requests need the notice.
+// After a forced rollback, a client can leave the target before that stops serving. Its blocked requests need the
+// notice.
 func TestIdleSessionWithRecentRequestIsWokenWhenNodeStopsServing(t *testing.T) {
 	for _, test := range []struct {
 		name string
@@ -63,13 +68,15 @@ func TestIdleSessionWithRecentRequestIsWokenWhenNodeStopsServing(t *testing.T) {
 		{"request blocked since the link was cut", 1200 * time.Millisecond, true},
 		{"request older than recentRequestAge", recentRequestAge, false},
 	} {
-		previous, next := serving.NoticeInputs{Cluster: "target", IsServing: true}, serving.NoticeInputs{Cluster: "target", IsDisconnected: true}
+		previous, next := serving.NoticeInputs{Cluster: "target", IsServing: true},
+			serving.NoticeInputs{Cluster: "target", IsDisconnected: true}
 		s := &session{}
 		s.ready.Initialize()
 		s.notice = previous.GetNotice(&s.hello)
 		var table sessionTable
 		table.add(s)
-		if s.RecordRequest(); test.tallyAge > 0 {
+		s.RecordRequest()
+		if test.tallyAge > 0 {
 			s.updateTally(time.Now().Add(-test.tallyAge))
 		}
 

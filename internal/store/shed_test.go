@@ -17,7 +17,9 @@ type sheddingRelay struct {
 	forwardCount atomic.Int64
 }
 
-func shedSecondCall[Q, R any](ctx context.Context, r *sheddingRelay, call func(context.Context, *Q) (*R, error), request *Q) (*R, error) {
+func shedSecondCall[Q, R any](
+	ctx context.Context, r *sheddingRelay, call func(context.Context, *Q) (*R, error), request *Q,
+) (*R, error) {
 	switch r.forwardCount.Add(1) {
 	case 1:
 		_, err := call(ctx, request)
@@ -32,7 +34,9 @@ func (r *sheddingRelay) Forward(ctx context.Context, request *replication.Forwar
 	return shedSecondCall(ctx, r, r.Relay.Forward, request)
 }
 
-func (r *sheddingRelay) ForwardWrites(ctx context.Context, batch *replication.WriteBatch) (*replication.WriteResults, error) {
+func (r *sheddingRelay) ForwardWrites(
+	ctx context.Context, batch *replication.WriteBatch,
+) (*replication.WriteResults, error) {
 	return shedSecondCall(ctx, r, r.Relay.ForwardWrites, batch)
 }
 

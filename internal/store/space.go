@@ -41,7 +41,8 @@ type Space struct {
 // getOwnLimit returns the size of the largest database that this node can hold.
 func (s *Space) getOwnLimit() int64 {
 	const maxBytes = state.DefaultMaxDatabaseBytes
-	return cmp.Or(s.MaxDatabaseBytes, min(cmp.Or(s.MemoryBytes/memoryPerDatabaseByte, maxBytes), cmp.Or(s.DiskBytes/diskPerDatabaseByte, maxBytes), maxBytes))
+	return cmp.Or(s.MaxDatabaseBytes, min(cmp.Or(s.MemoryBytes/memoryPerDatabaseByte, maxBytes),
+		cmp.Or(s.DiskBytes/diskPerDatabaseByte, maxBytes), maxBytes))
 }
 
 // getDatabaseLimit returns the limit for the writes that this node proposes. The other cluster must hold them too.
@@ -58,7 +59,9 @@ func (s *Space) getRetentionLimit() int64 { return s.MemoryBytes / memoryPerReta
 
 func (n *Node) newWriteCommand(v *state.View, request *kv.Request) state.Command {
 	space := &n.config.Space
-	command := state.Command{Request: request, MaxDatabaseBytes: space.getDatabaseLimit(v), MaxRetainedBytes: space.getRetentionLimit()}
+	command := state.Command{
+		Request: request, MaxDatabaseBytes: space.getDatabaseLimit(v), MaxRetainedBytes: space.getRetentionLimit(),
+	}
 	if blocking := n.compactor.blockingAcknowledgement.Load(); blocking != nil && *blocking == v.Local.Acknowledged {
 		command.MaxRetainedBytes = 1 // This breaks an async link.
 	}
@@ -67,7 +70,8 @@ func (n *Node) newWriteCommand(v *state.View, request *kv.Request) state.Command
 
 func (s *Space) fillStatus(v *state.View, status *replication.Status) {
 	status.DatabaseBytes, status.MaxDatabaseBytes = v.DatabaseBytes, s.getDatabaseLimit(v)
-	status.MaxRetainedBytes = min(v.Control.Link.RetentionBytes, cmp.Or(s.getRetentionLimit(), v.Control.Link.RetentionBytes))
+	status.MaxRetainedBytes = min(v.Control.Link.RetentionBytes,
+		cmp.Or(s.getRetentionLimit(), v.Control.Link.RetentionBytes))
 }
 
 // compactor guards the node's compaction.Policy.
@@ -98,14 +102,16 @@ func (n *Node) runCompaction(ctx context.Context) {
 	wakeup.RunEvery(ctx, compactionInterval, func() {
 		v := n.current.Load()
 		usage := compaction.Usage{
-			Revision: v.GetReleased().Revision, Compaction: v.GetCompaction(), Limit: v.GetCompactionLimit(),
+			Revision: v.GetVisible().Revision, Compaction: v.GetCompaction(), Limit: v.GetCompactionLimit(),
 			SizeBytes: v.DatabaseBytes, MaxBytes: space.getDatabaseLimit(v.View), RetainedBytes: v.RetainedBytes,
 		}
-		if link, peer := &v.Control.Link, &v.Peer.Confirmation; link.State == replication.LinkSeeding && peer.SeedID == link.SeedID {
+		if link, peer := &v.Control.Link, &v.Peer.Confirmation; link.State == replication.LinkSeeding &&
+			peer.SeedID == link.SeedID {
 			usage.StagedChunkCount = peer.StagedChunkCount
 		}
 		c.mutex.Lock()
-		revision, isBlocked := c.policy.ChooseRevision(time.Now(), usage), c.policy.IsBlockedByStandby(time.Now(), usage)
+		revision, isBlocked := c.policy.ChooseRevision(time.Now(), usage),
+			c.policy.IsBlockedByStandby(time.Now(), usage)
 		c.mutex.Unlock()
 		var blocking *replication.Position
 		if isBlocked {
@@ -117,7 +123,8 @@ func (n *Node) runCompaction(ctx context.Context) {
 		}
 		ctx, cancel := context.WithTimeout(ctx, compactionTimeout)
 		defer cancel()
-		if result, err := n.commit(ctx, state.Command{Compact: revision}, v.role.Done()); err == nil && result.Error == nil {
+		if result, err := n.commit(ctx, state.Command{Compact: revision}, v.role.Done()); err == nil &&
+			result.Error == nil {
 			n.config.Logger.Info("compacted the history", "revision", revision,
 				"database_bytes", n.current.Load().DatabaseBytes, "max_database_bytes", space.getDatabaseLimit(v.View))
 		}

@@ -38,7 +38,8 @@ func TestPutsAreRefusedBeforeTheyFillTheDisk(t *testing.T) {
 	s := startSite(t)
 	s.source.restartWithSpace(store.Space{MemoryBytes: 1 << 30, DiskBytes: diskBytes})
 	for index := range diskBytes / 2 / valueBytes {
-		_, err := s.source.nodes[0].Do(s.source.newContext(), newPut(fmt.Sprint("key", index), strings.Repeat("v", valueBytes)))
+		_, err := s.source.nodes[0].Do(s.source.newContext(),
+			newPut(fmt.Sprint("key", index), strings.Repeat("v", valueBytes)))
 		if refusal, isRefused := errors.AsType[*kv.Error](err); isRefused && refusal.Code == kv.CodeNoSpace {
 			return
 		}

@@ -33,6 +33,8 @@ func TestStalledSeedDoesNotKeepTheDatabaseFull(t *testing.T) {
 		return s.source.getStatus(0).Control.GetFeatureVersion() == version.Current
 	})
 	s.openLink(1 << 30)
-	s.target.execute(replication.Command{BeginSeed: s.source.execute(replication.Command{Ballot: 1}).GetSeedCommand()})
+	s.target.execute(replication.Command{
+		BeginSeed: s.source.execute(replication.Command{Generation: 1}).GetSeedCommand(),
+	})
 	s.requirePutsBreakLink(t)
 }

@@ -14,14 +14,17 @@ func (n *Node) GetStatus(_ context.Context, request *replication.StatusRequest) 
 	stats := v.Keys.GetStats()
 	status := &replication.Status{
 		Node: n.config.Name, Version: n.format.String(), BuildVersion: version.Current, Instance: n.GetInstance(),
-		Leader: raft.Leader, IsLeader: raft.IsLeader, Term: raft.Term, Recovering: raft.Recovering, IsLagging: raft.IsLagging || raft.IsDegraded,
+		Leader: raft.Leader, IsLeader: raft.IsLeader, Term: raft.Term, Recovering: raft.Recovering,
+		IsLagging:  raft.IsLagging || raft.IsDegraded,
 		Membership: n.GetMembership(), MissingMembers: raft.Wait.MissingMembers, NeedsRestore: raft.Wait.NeedsRestore,
 		KeyCount: stats.KeyCount, LeaseCount: int64(v.LeaseCount), DataBytes: stats.LiveBytes + stats.HistoryBytes,
 		FreeDiskBytes: n.config.Disk.GetFreeBytes(), IsDiskFull: n.config.Disk.IsFull(),
 		ExpiredLeaseCount: v.ExpiredLeaseCount, FailedRequestCount: n.failedRequestCount.Load(),
 		Staged: n.seed.getProgress(), MirroringBridge: n.readers.getActiveBridge(time.Now()),
 		ConnectedPeers: n.raft.ListConnectedPeers(), LogWriteAge: n.raft.GetLogWriteAge(), Headroom: *n.headroom.Load(),
-		Retention:        replication.Retention{ChangeBytesPerSecond: n.changeBytesPerSecond.Load(), NodeLimitBytes: n.config.Space.getRetentionLimit()},
+		Retention: replication.Retention{
+			ChangeBytesPerSecond: n.changeBytesPerSecond.Load(), NodeLimitBytes: n.config.Space.getRetentionLimit(),
+		},
 		UnixMicroseconds: time.Now().UnixMicro(), LastBackupUnixMicroseconds: n.backups.completedAt.Load(),
 	}
 	n.health.fillStatus(v, status)

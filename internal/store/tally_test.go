@@ -26,7 +26,7 @@ func TestRequestReplacesAPeriodicReportButNotTheAnswerToANotice(t *testing.T) {
 		recorder.RecordRequest()
 		requireActiveCount(kv.ReportInterval, 1)
 	}
-	requireActiveCount(silenceTimeout+time.Second, 0)
+	requireActiveCount(idleTimeout+time.Second, 0)
 	recorder.RecordRequest()
 	requireActiveCount(0, 1)
 	s.unansweredSince = now

@@ -22,7 +22,7 @@ const (
 func (n *Node) runTrimming(ctx context.Context) {
 	var keys *mvcc.Store
 	var limits []kv.Revision
-	// A trim occupies a thread, so the nodes on one machine do it at different times.
+	// A trim occupies half of a thread, so the nodes on one machine do it at different times.
 	delayIntervals := minTrimDelayIntervals + rand.IntN(minTrimDelayIntervals)
 	wakeup.RunEvery(ctx, trimInterval, func() {
 		n.discardUnlessSeeding()
@@ -33,15 +33,28 @@ func (n *Node) runTrimming(ctx context.Context) {
 				n.raft.RequestCheckpoint()
 			}
 		}
-		if limits = append(limits, v.GetTrimLimit()); len(limits) <= delayIntervals {
+		limits = append(limits, v.GetTrimLimit())
+		if len(limits) <= delayIntervals {
 			return
 		}
-		if floor := min(limits[0], v.GetTrimLimit(), kv.Revision(n.checkpointRevision.Load())); floor > keys.GetHistoryFloor() {
-			keys.Trim(floor)
+		if minRevision := min(limits[0], v.GetTrimLimit(),
+			kv.Revision(n.checkpointRevision.Load())); minRevision > keys.GetHistoryLowerBound() {
+			keys.TrimWithPauses(minRevision, newTrimPause(ctx))
 		}
 		limits = limits[1:]
 		n.rebaseCheckpoint(ctx)
 	})
+}
+
+// newTrimPause returns the function that limits a trim to half of a thread. A lower share could fall behind the writes.
+func newTrimPause(ctx context.Context) func() {
+	sliceStart := time.Now()
+	return func() {
+		if time.Since(sliceStart) >= passSliceDuration {
+			wakeup.Sleep(ctx, passSliceDuration)
+			sliceStart = time.Now()
+		}
+	}
 }
 
 func (n *Node) rebaseCheckpoint(ctx context.Context) {

@@ -21,7 +21,9 @@ func TestCompactedHistoryLeavesTheDiskAndTheNewBaseSurvivesRestart(t *testing.T)
 	for range 81 {
 		lateRevision = c.do(newPut("late", value)).Revision
 	}
-	testsupport.WaitUntil(t, testTimeout, "the first node has a checkpoint", func() bool { return c.nodes[0].GetRaftState().CheckpointIndex > 0 })
+	testsupport.WaitUntil(t, testTimeout, "the first node has a checkpoint", func() bool {
+		return c.nodes[0].GetRaftState().CheckpointIndex > 0
+	})
 	paths, err := filepath.Glob(filepath.Join(c.nodes[0].directory, "chunks", "*.chunk"))
 	testsupport.RequireNoError(t, err)
 	// Only a new base frees a history chunk, and no other chunk is this large.

@@ -33,7 +33,8 @@ func TestGatewayWatchPassesUncertainEvents(t *testing.T) {
 		t.Fatalf("the gap after revision %d is %+v, expected it to follow revision %d", first, uncertain, last)
 	}
 
-	service, err := gateway.Connect(c.newContext(), []client.Cluster{{Protocol: "v1", Endpoints: c.address.Endpoints}}, 0, network.DialTCP, nil)
+	service, err := gateway.Connect(c.newContext(), []client.Cluster{{Protocol: "v1", Endpoints: c.address.Endpoints}},
+		0, network.DialTCP, nil)
 	testsupport.RequireNoError(t, err)
 	defer service.Close()
 	// watchPastGap returns the last events before the watch has passed the gap, or has ended.
@@ -57,13 +58,15 @@ func TestGatewayWatchPassesUncertainEvents(t *testing.T) {
 			}
 		}
 	}
-	if batch, ended := watchPastGap(t, 1); len(ended) > 0 || batch.GapEnd != gapEnd || batch.Events[0].KV.ModRevision != last {
-		t.Fatalf("the watch got GapEnd %d and the ends %v, expected revision %d with GapEnd %d", batch.GapEnd, ended, last, gapEnd)
+	if batch, ended := watchPastGap(t, 1); len(ended) > 0 || batch.GapEnd != gapEnd ||
+		batch.Events[0].KV.ModRevision != last {
+		t.Fatalf("the watch got GapEnd %d and the ends %v, expected revision %d with GapEnd %d", batch.GapEnd, ended,
+			last, gapEnd)
 	}
 
 	t.Run("a stock client resumes with only the revision", func(t *testing.T) {
 		_, ended := watchPastGap(t, last+1)
-		testsupport.ExpectFailure(t, "bug-earlier-watch-ends", len(ended) > 0 && ended[0].Error.Code == kv.CodeCompacted,
-			"the watch ends as compacted")
+		testsupport.ExpectFailure(t, "bug-earlier-watch-ends", len(ended) > 0 &&
+			ended[0].Error.Code == kv.CodeCompacted, "the watch ends as compacted")
 	})
 }

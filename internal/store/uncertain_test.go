@@ -28,7 +28,10 @@ func (c *testCluster) startWatch(index int, cursor kv.Revision) func() (*kv.Even
 	session, err := c.nodes[index].Open(kv.Hello{})
 	testsupport.RequireNoError(c.t, err)
 	c.t.Cleanup(session.Close)
-	testsupport.RequireNoError(c.t, session.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{{ID: 1, Keys: kv.Prefix(""), StartRevision: cursor + 1, Resume: true}}}))
+	testsupport.RequireNoError(c.t,
+		session.Send(&kv.SessionMessage{
+			Attach: []kv.WatchRequest{{ID: 1, Keys: kv.Prefix(""), StartRevision: cursor + 1, Resume: true}},
+		}))
 	return func() (*kv.Event, *kv.Error) {
 		for ctx := c.newContext(); ; {
 			update, err := session.Receive(ctx)
@@ -44,7 +47,9 @@ func (c *testCluster) startWatch(index int, cursor kv.Revision) func() (*kv.Even
 }
 
 func TestUncommittedEntryOfABackupIsNotTakenForTheLostWrite(t *testing.T) {
-	for name, isLeaderCopied := range map[string]bool{"each node's own backup": false, "the leader's backup on every node": true} {
+	for name, isLeaderCopied := range map[string]bool{
+		"each node's own backup": false, "the leader's backup on every node": true,
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, "source", codec.V1, false)
@@ -77,21 +82,28 @@ func TestUncommittedEntryOfABackupIsNotTakenForTheLostWrite(t *testing.T) {
 				t.Fatalf("the key is %+v, expected the uncommitted write at revision %d", pairs[0], lostCursor)
 			}
 
-			for _, waitForWatch := range []func() (*kv.Event, *kv.Error){waitForEarlyWatch, c.startWatch(second, lostCursor)} {
-				if event, end := waitForWatch(); end == nil || end.Code != kv.CodeCompacted || end.CompactRevision <= lostCursor || end.CompactRevision >= later {
-					t.Errorf("a watch with cursor %d got event %+v and error %+v, expected the compacted error with the end of the gap", lostCursor, event, end)
+			for _, waitForWatch := range []func() (*kv.Event, *kv.Error){
+				waitForEarlyWatch, c.startWatch(second, lostCursor),
+			} {
+				if event, end := waitForWatch(); end == nil || end.Code != kv.CodeCompacted ||
+					end.CompactRevision <= lostCursor || end.CompactRevision >= later {
+					t.Errorf("a watch with cursor %d got event %+v and error %+v, expected the compacted error with "+
+						"the end of the gap", lostCursor, event, end)
 				}
 			}
 			read := newGet("key")
 			read.Op.Range.Revision = lostCursor
-			if response, err := c.nodes[0].Do(c.newContext(), read); err == nil || kv.ConvertError(err).Code != kv.CodeCompacted {
-				t.Errorf("a read at revision %d returned %+v and error %v, expected the compacted error", lostCursor, response, err)
+			if response, err := c.nodes[0].Do(c.newContext(), read); err == nil ||
+				kv.ConvertError(err).Code != kv.CodeCompacted {
+				t.Errorf("a read at revision %d returned %+v and error %v, expected the compacted error", lostCursor,
+					response, err)
 			}
 			if isLeaderCopied {
 				return // One log proves nothing about its entries.
 			}
 			if event, end := c.startWatch(second, committed)(); event == nil || event.KV.ModRevision != lostCursor {
-				t.Errorf("a watch with cursor %d got event %+v and error %+v, expected the event of revision %d", committed, event, end, lostCursor)
+				t.Errorf("a watch with cursor %d got event %+v and error %+v, expected the event of revision %d",
+					committed, event, end, lostCursor)
 			}
 		})
 	}

@@ -19,5 +19,7 @@ func TestBridgeSeedsAndMirrorsThroughFollowers(t *testing.T) {
 	s.startBridge()
 	s.seed()
 	revision := s.source.do(newPut("key", "value")).Revision
-	testsupport.WaitUntil(t, testTimeout, "the target has the write", func() bool { return s.target.getStatus(0).Position.Revision == revision })
+	testsupport.WaitUntil(t, testTimeout, "the target has the write", func() bool {
+		return s.target.getStatus(0).Position.Revision == revision
+	})
 }

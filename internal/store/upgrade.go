@@ -21,8 +21,9 @@ const (
 	minSupportedRounds = 4
 )
 
-// A cluster without a link knows no bridge, but an older one would exit at the upgrade, and with it its gateway. So a node that serves
-// such a gateway logs an Upgrade to the version in use, which any build applies without effect. It holds the version for versionHoldDuration.
+// A cluster without a link knows no bridge, but an older one would exit at the upgrade, and with it its gateway. So a
+// node that serves such a gateway logs an Upgrade to the version in use, which any build applies without effect. It
+// holds the version for versionHoldDuration.
 const versionHoldDuration = 3 * time.Second
 
 func (n *Node) recordVersionHolds(commands []state.Command, current version.Number) {
@@ -39,7 +40,8 @@ func (n *Node) runUpgrades(ctx context.Context) {
 	wakeup.RunEvery(ctx, upgradeInterval, func() {
 		v := n.current.Load()
 		current := v.Control.GetFeatureVersion()
-		if supportedRoundCount++; n.raft.GetSupportedVersion() <= current {
+		supportedRoundCount++
+		if n.raft.GetSupportedVersion() <= current {
 			supportedRoundCount = 0
 		}
 		switch {
@@ -70,10 +72,12 @@ func (n *Node) raiseFeatureVersion(ctx context.Context) {
 	}
 }
 
-// waitForMemberVersions returns once raiseFeatureVersion can follow command, or the cluster holds another keyspace and will refuse it.
+// waitForMemberVersions returns once raiseFeatureVersion can follow command, or the cluster holds another keyspace and
+// will refuse it.
 func (n *Node) waitForMemberVersions(ctx context.Context, command *replication.InitCommand) error {
 	for n.raft.GetSupportedVersion() == 0 {
-		if control := n.current.Load().Control; control.Phase != replication.PhaseEmpty && control.Link.Keyspace != command.Keyspace {
+		if control := n.current.Load().Control; control.Phase != replication.PhaseEmpty &&
+			control.Link.Keyspace != command.Keyspace {
 			break
 		}
 		if !wakeup.Sleep(ctx, memberPollInterval) {
@@ -87,11 +91,13 @@ func (n *Node) waitForMemberVersions(ctx context.Context, command *replication.I
 func (n *Node) proposeVersion(ctx context.Context, v *view, number version.Number) {
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
-	_, _ = n.commit(ctx, state.Command{Upgrade: &state.Upgrade{Version: number, SeedID: v.Control.Link.SeedID}}, v.role.Done())
+	_, _ = n.commit(ctx, state.Command{Upgrade: &state.Upgrade{Version: number, SeedID: v.Control.Link.SeedID}},
+		v.role.Done())
 }
 
-// getSupportedVersion returns the lowest version among the builds of the bridges and the other cluster, or 0 if one does not answer.
-// Only a seed changes the link's relays, so a bridge that the plan of every answering one omits is not waited for.
+// getSupportedVersion returns the lowest version among the builds of the bridges and the other cluster, or 0 if one
+// does not answer. Only a seed changes the link's relays, so a bridge that the plan of every answering one omits is not
+// waited for.
 func (s *relaySet) getSupportedVersion(ctx context.Context, link *replication.Link) version.Number {
 	ctx, cancel := context.WithTimeout(ctx, confirmTimeout)
 	defer cancel()
@@ -100,7 +106,8 @@ func (s *relaySet) getSupportedVersion(ctx context.Context, link *replication.Li
 	var group sync.WaitGroup
 	for index, relay := range relays {
 		group.Go(func() {
-			if reply, err := relay.Destination.Confirm(ctx, &replication.Empty{}); err == nil && reply.Keyspace == link.Keyspace {
+			if reply, err := relay.Destination.Confirm(ctx, &replication.Empty{}); err == nil &&
+				reply.Keyspace == link.Keyspace {
 				replies[index] = reply
 			}
 		})
@@ -111,7 +118,8 @@ func (s *relaySet) getSupportedVersion(ctx context.Context, link *replication.Li
 		if replies[index] != nil {
 			versions = append(versions, replies[index].SupportedVersion)
 		} else if slices.ContainsFunc(replies, func(reply *replication.Confirmation) bool {
-			return reply != nil && (reply.PlannedRelays == "" || slices.Contains(strings.Fields(reply.PlannedRelays), relay.Destination.address))
+			return reply != nil && (reply.PlannedRelays == "" ||
+				slices.Contains(strings.Fields(reply.PlannedRelays), relay.Destination.address))
 		}) {
 			return 0
 		}
@@ -122,7 +130,8 @@ func (s *relaySet) getSupportedVersion(ctx context.Context, link *replication.Li
 	return slices.Min(versions)
 }
 
-// recordFeatureVersion makes the data directory, and with it this node's listeners, refuse builds below the replicated version.
+// recordFeatureVersion makes the data directory, and with it this node's listeners, refuse builds below the replicated
+// version.
 func (n *Node) recordFeatureVersion() error {
 	current := n.current.Load().Control.GetFeatureVersion()
 	if current <= n.config.Disk.GetRequiredVersion() {

@@ -15,7 +15,9 @@ import (
 func TestNewKeyspaceStartsAtTheCurrentVersion(t *testing.T) {
 	c := startCluster(t, "source", codec.V1, true)
 	for index := range c.nodes {
-		testsupport.WaitUntil(t, testTimeout, "the node has its peers", func() bool { return len(c.getStatus(index).ConnectedPeers) >= nodeCount-1 })
+		testsupport.WaitUntil(t, testTimeout, "the node has its peers", func() bool {
+			return len(c.getStatus(index).ConnectedPeers) >= nodeCount-1
+		})
 	}
 	status, err := cluster.Initialize(c.newContext(), c.address, network.DialTCP)
 	testsupport.RequireNoError(t, err)
@@ -28,11 +30,15 @@ func TestInitWaitsForEveryNode(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "source", codec.V1, true)
 	for index := range c.nodes {
-		testsupport.WaitUntil(t, testTimeout, "the node has a leader", func() bool { return c.getStatus(index).Leader != "" })
+		testsupport.WaitUntil(t, testTimeout, "the node has a leader", func() bool {
+			return c.getStatus(index).Leader != ""
+		})
 	}
 	c.nodes[0].stop()
 	for index := 1; index < nodeCount; index++ {
-		testsupport.WaitUntil(t, testTimeout, "the node has lost a peer", func() bool { return len(c.getStatus(index).ConnectedPeers) < nodeCount-1 })
+		testsupport.WaitUntil(t, testTimeout, "the node has lost a peer", func() bool {
+			return len(c.getStatus(index).ConnectedPeers) < nodeCount-1
+		})
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()

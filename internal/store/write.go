@@ -22,8 +22,8 @@ func (n *Node) write(ctx context.Context, request *kv.Request, senderEpoch repli
 	if request.Renew == nil {
 		defer n.writes.remove(n.writes.add())
 	}
-	needsFloor := request.Renew == nil && request.ID.Writer == 0
-	if needsFloor {
+	needsMinRevision := request.Renew == nil && request.ID.Writer == 0
+	if needsMinRevision {
 		entry := n.ownWrites.add()
 		defer n.ownWrites.remove(entry)
 		request = new(*request)
@@ -35,12 +35,12 @@ func (n *Node) write(ctx context.Context, request *kv.Request, senderEpoch repli
 	for isRetry := false; ; isRetry = true {
 		v := n.current.Load()
 		step := attempt.BeginWrite(v.View)
-		// The first copy that leaves this node fixes the floor of all retries.
-		if needsFloor && (step.Action == serving.Propose || step.Action == serving.Forward) {
-			if err := n.stampFloor(ctx, request); err != nil {
+		// The first copy that leaves this node fixes the minimum revision of all retries.
+		if needsMinRevision && (step.Action == serving.Propose || step.Action == serving.Forward) {
+			if err := n.raiseMinRevision(ctx, request); err != nil {
 				return nil, err
 			}
-			needsFloor = false
+			needsMinRevision = false
 		}
 		switch response, err := n.runAttempt(ctx, v, &attempt, step); {
 		case isRetry && errors.Is(err, kv.ErrOverloaded):
@@ -54,13 +54,13 @@ func (n *Node) write(ctx context.Context, request *kv.Request, senderEpoch repli
 	}
 }
 
-// stampFloor raises the floor of request to serving.GetWriteFloor, once that is known.
-func (n *Node) stampFloor(ctx context.Context, request *kv.Request) error {
+// raiseMinRevision raises the minimum revision of request to serving.GetWriteMinRevision, once that is known.
+func (n *Node) raiseMinRevision(ctx context.Context, request *kv.Request) error {
 	for {
 		v := n.current.Load()
-		if floor, isKnown := serving.GetWriteFloor(v.View); isKnown {
-			if floor.Revision >= request.Floor {
-				request.Floor, request.FloorSequence = floor.Revision, kv.ChangeSequence(floor.Sequence)
+		if minRevision, isKnown := serving.GetWriteMinRevision(v.View); isKnown {
+			if minRevision.Revision >= request.Floor {
+				request.Floor, request.FloorSequence = minRevision.Revision, kv.ChangeSequence(minRevision.Sequence)
 			}
 			return nil
 		}
@@ -81,7 +81,7 @@ func (n *Node) writeLocally(ctx context.Context, v *view, request *kv.Request) (
 	return result.Response, nil
 }
 
-// commitWrite commits command on the primary of v, and returns its result or its error once that is released.
+// commitWrite commits command on the primary of v, and returns its result or its error once that is visible.
 func (n *Node) commitWrite(ctx context.Context, v *view, command state.Command) (state.Result, error) {
 	result, err := n.commit(ctx, command, v.role.Done())
 	if err != nil {
@@ -90,10 +90,10 @@ func (n *Node) commitWrite(ctx context.Context, v *view, command state.Command) 
 	if result.Error != nil && result.Error.Code == kv.CodeRefused {
 		return state.Result{}, errRoleChanged
 	}
-	if v.Local.Gated {
-		fault.Reach(PointAwaitingRelease)
+	if v.Local.NeedsAcknowledgement {
+		fault.Reach(PointAwaitingVisibility)
 	}
-	if err := n.waitUntilReleased(ctx, result); err != nil {
+	if err := n.waitUntilVisible(ctx, result); err != nil {
 		return state.Result{}, err
 	}
 	if result.Error != nil {

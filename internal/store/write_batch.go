@@ -23,10 +23,12 @@ func (n *Node) ForwardWrites(ctx context.Context, batch *replication.WriteBatch)
 	}
 	// The writes take the same route, so the first stands for all.
 	attempt := serving.Attempt{Request: batch.Writes[0], SenderEpoch: batch.Epoch}
-	if err := serving.CheckForward(n.GetView(), &replication.ForwardRequest{Epoch: batch.Epoch, Request: attempt.Request, Keyspace: batch.Keyspace}); err != nil {
+	if err := serving.CheckForward(n.GetView(), &replication.ForwardRequest{Epoch: batch.Epoch,
+		Request: attempt.Request, Keyspace: batch.Keyspace}); err != nil {
 		return nil, err
 	}
-	permit, err := n.admission.Acquire(ctx, cmp.Or(attempt.Request.Group, kv.GatewayGroup), admission.ForwardedWrite, admission.GetBatchSize(usage.WriteCount, usage.ByteCount))
+	permit, err := n.admission.AcquireBatch(ctx, cmp.Or(attempt.Request.Group, kv.GatewayGroup),
+		admission.ForwardedWrite, usage.WriteCount, usage.ByteCount)
 	if err != nil {
 		return nil, err
 	}
@@ -40,7 +42,9 @@ func (n *Node) ForwardWrites(ctx context.Context, batch *replication.WriteBatch)
 }
 
 // writeBatch is write for a batch that the other cluster has forwarded.
-func (n *Node) writeBatch(ctx context.Context, attempt *serving.Attempt, writes []*kv.Request) (*replication.WriteResults, error) {
+func (n *Node) writeBatch(
+	ctx context.Context, attempt *serving.Attempt, writes []*kv.Request,
+) (*replication.WriteResults, error) {
 	defer n.writes.remove(n.writes.add())
 	for {
 		v := n.current.Load()
@@ -59,10 +63,13 @@ func (n *Node) writeBatch(ctx context.Context, attempt *serving.Attempt, writes 
 	}
 }
 
-func (n *Node) writeBatchLocally(ctx context.Context, v *view, writes []*kv.Request) (*replication.WriteResults, error) {
+func (n *Node) writeBatchLocally(
+	ctx context.Context, v *view, writes []*kv.Request,
+) (*replication.WriteResults, error) {
 	if v.Control.GetFeatureVersion() < version.Version4 {
 		// This cluster was restored to an earlier version. The sender learns that from its next confirmation.
-		return nil, kv.NewError(kv.CodeRefused, "cluster %s is at feature version %d, which has no batches of writes", v.Name, v.Control.GetFeatureVersion())
+		return nil, kv.NewError(kv.CodeRefused, "cluster %s is at feature version %d, which has no batches of writes",
+			v.Name, v.Control.GetFeatureVersion())
 	}
 	command := n.newWriteCommand(v.View, nil)
 	command.Writes = writes

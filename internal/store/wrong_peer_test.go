@@ -15,11 +15,11 @@ import (
 // takeBackup returns a function that restarts all nodes of c from their present disks.
 func (c *testCluster) takeBackup() (restore func()) {
 	restore = c.restartWithBackup()
-	testsupport.WaitUntil(c.t, testTimeout, "the standby has vouched for the primary", c.nodes[0].isReady)
+	testsupport.WaitUntil(c.t, testTimeout, "the standby has verified the primary", c.nodes[0].isReady)
 	return restore
 }
 
-// restartWithBackup is takeBackup, but leaves c unproven.
+// restartWithBackup is takeBackup, but leaves c unverified.
 func (c *testCluster) restartWithBackup() (restore func()) {
 	c.stopAll()
 	var directories []string
@@ -44,10 +44,10 @@ func (c *testCluster) waitUntilRecovered() {
 	testsupport.WaitUntil(c.t, testTimeout, "the restart is applied", func() bool { return !c.getStatus(0).Recovering })
 }
 
-// resume vouches for c, as the orchestrator does.
+// resume verifies c, as the orchestrator does.
 func (c *testCluster) resume() {
 	c.waitUntilRecovered()
-	c.execute(replication.Command{Resume: c.getStatus(0).Control.Restart.ID, Ballot: 1})
+	c.execute(replication.Command{Resume: c.getStatus(0).Control.Restart.ID, Generation: 1})
 }
 
 // restoreAfterWrites makes primary lose writes to "key" that standby holds, and returns the revision of the last.
@@ -57,7 +57,9 @@ func restoreAfterWrites(primary, standby *testCluster) kv.Revision {
 	for index := range 10 {
 		revision = primary.do(newPut("key", fmt.Sprint("lost", index))).Revision
 	}
-	testsupport.WaitUntil(primary.t, testTimeout, "the standby holds the writes", func() bool { return standby.getStatus(0).Position.Revision == revision })
+	testsupport.WaitUntil(primary.t, testTimeout, "the standby holds the writes", func() bool {
+		return standby.getStatus(0).Position.Revision == revision
+	})
 	restore()
 	return revision
 }
@@ -101,7 +103,7 @@ func TestRestoredSyncTargetAcknowledgesNoWrite(t *testing.T) {
 		return s.target.getStatus(0).Acknowledged == s.source.getStatus(0).Position
 	})
 	s.target.requireNoReply(newPut("key", "unproven"))
-	// The source's acknowledgement of the lost history releases nothing, even after a wrong decision to resume.
+	// The source's acknowledgement of the lost history exposes nothing, even after a wrong decision to resume.
 	s.target.resume()
 	s.target.requireNoReply(newPut("key", "discarded"))
 	s.transition(s.source, replication.ForcedRollback, s.source, replication.ModeAsync)
@@ -110,17 +112,23 @@ func TestRestoredSyncTargetAcknowledgesNoWrite(t *testing.T) {
 
 func TestRelayOfAnotherSiteIsRefused(t *testing.T) {
 	s := startSite(t)
-	other := &testSite{t: t, source: startCluster(t, "source", codec.V1, false), target: startCluster(t, "target", codec.V2, true)}
+	other := &testSite{
+		t: t, source: startCluster(t, "source", codec.V1, false), target: startCluster(t, "target", codec.V2, true),
+	}
 	other.configuration.Epoch = 1
 	other.startBridge()
 	other.seed()
 	s.transition(s.source, replication.Attach, s.source, replication.ModeAsync)
 	seedWithRelays := func(targetRelays ...string) {
 		s.seedID++
-		s.source.execute(replication.Command{OpenLink: &replication.SeedCommand{Configuration: s.configuration, Link: replication.Link{
-			SeedID: s.seedID, Keyspace: 8, RetentionBytes: 1 << 30,
-			Members: []replication.Member{{Name: "source", Relays: []string{s.source.relay.Addr().String()}}, {Name: "target", Relays: targetRelays}},
-		}}})
+		s.source.execute(replication.Command{OpenLink: &replication.SeedCommand{Configuration: s.configuration,
+			Link: replication.Link{
+				SeedID: s.seedID, Keyspace: 8, RetentionBytes: 1 << 30,
+				Members: []replication.Member{
+					{Name: "source", Relays: []string{s.source.relay.Addr().String()}},
+					{Name: "target", Relays: targetRelays},
+				},
+			}}})
 		testsupport.WaitUntil(t, testTimeout, "the target holds the seed", func() bool {
 			control := s.target.getStatus(0).Control
 			return control.Phase == replication.PhaseReady && control.Link.SeedID == s.seedID

@@ -14,7 +14,8 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// exposingListener passes each connection to accepted. The server gets another type, so that its poller does not replace the descriptor.
+// exposingListener passes each connection to accepted. The server gets another type, so that its poller does not
+// replace the descriptor.
 type exposingListener struct {
 	*net.TCPListener
 	accepted chan *net.TCPConn
@@ -32,7 +33,9 @@ func (l exposingListener) Accept() (net.Conn, error) {
 func getSocketOption(t *testing.T, conn *net.TCPConn, level, option int) (value int) {
 	raw, err := conn.SyscallConn()
 	testsupport.RequireNoError(t, err)
-	testsupport.RequireNoError(t, raw.Control(func(descriptor uintptr) { value, err = unix.GetsockoptInt(int(descriptor), level, option) }))
+	testsupport.RequireNoError(t, raw.Control(func(descriptor uintptr) {
+		value, err = unix.GetsockoptInt(int(descriptor), level, option)
+	}))
 	testsupport.RequireNoError(t, err)
 	return value
 }
@@ -53,7 +56,8 @@ func checkServerSocketOptions(t *testing.T, format codec.Format) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() {
-		result <- wireserver.Serve(ctx, format, exposingListener{listener, accepted}, wireserver.Backend{Service: service})
+		result <- wireserver.Serve(ctx, format, exposingListener{listener, accepted},
+			wireserver.Backend{Service: service})
 	}()
 	defer func() {
 		cancel()

@@ -16,12 +16,16 @@ const cancelBackupTimeout = time.Second
 var _ replication.Archiver = (*EndpointClient)(nil)
 
 // ReadBackup implements replication.BackupSource.
-func (c *EndpointClient) ReadBackup(ctx context.Context, request *replication.ReadBackupRequest) (*replication.BackupBlock, error) {
+func (c *EndpointClient) ReadBackup(
+	ctx context.Context, request *replication.ReadBackupRequest,
+) (*replication.BackupBlock, error) {
 	return callEndpoint[replication.BackupBlock](ctx, c, mux.MethodReadBackup, request)
 }
 
 // Restore implements replication.Archiver.
-func (c *EndpointClient) Restore(ctx context.Context, request *replication.RestoreRequest) (*replication.Status, error) {
+func (c *EndpointClient) Restore(
+	ctx context.Context, request *replication.RestoreRequest,
+) (*replication.Status, error) {
 	return callEndpoint[replication.Status](ctx, c, mux.MethodRestore, request)
 }
 

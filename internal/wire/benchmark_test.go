@@ -72,7 +72,8 @@ func measureUsage(collect bool) usage {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &resources)
 	return usage{
 		CPU:       time.Duration(resources.Utime.Nano() + resources.Stime.Nano()),
-		LiveBytes: memory.HeapAlloc + memory.StackInuse, AllocatedBytes: memory.TotalAlloc, GoroutineCount: runtime.NumGoroutine(),
+		LiveBytes: memory.HeapAlloc + memory.StackInuse, AllocatedBytes: memory.TotalAlloc,
+		GoroutineCount: runtime.NumGoroutine(),
 	}
 }
 
@@ -91,7 +92,8 @@ func runBenchmarkServer(version string) error {
 	if err != nil {
 		return err
 	}
-	listener, err := security.Policy{Credentials: credentials}.Listen(network.ClassClient, "127.0.0.1:0", security.ProtocolGRPC, security.Identity{Role: security.RoleBridge})
+	listener, err := security.Policy{Credentials: credentials}.Listen(network.ClassClient, "127.0.0.1:0",
+		security.ProtocolGRPC, security.Identity{Role: security.RoleBridge})
 	if err != nil {
 		return err
 	}
@@ -214,9 +216,12 @@ func BenchmarkManySessions(b *testing.B) {
 			reportCallCost(b, connected, server.measureBothSides(b, false), b.N*callCount)
 
 			for side, idle := range server.measureBothSides(b, true) {
-				b.ReportMetric(float64((connected[side].CPU-empty[side].CPU).Microseconds())/connectionCount, side+"-cpu-us/dial")
-				b.ReportMetric((float64(idle.LiveBytes)-float64(empty[side].LiveBytes))/1024/connectionCount, side+"-KiB/conn")
-				b.ReportMetric(float64(idle.GoroutineCount-empty[side].GoroutineCount)/connectionCount, side+"-goroutines/conn")
+				b.ReportMetric(float64((connected[side].CPU-empty[side].CPU).Microseconds())/connectionCount,
+					side+"-cpu-us/dial")
+				b.ReportMetric((float64(idle.LiveBytes)-float64(empty[side].LiveBytes))/1024/connectionCount,
+					side+"-KiB/conn")
+				b.ReportMetric(float64(idle.GoroutineCount-empty[side].GoroutineCount)/connectionCount,
+					side+"-goroutines/conn")
 			}
 			for _, connection := range connections {
 				connection.Close()
@@ -320,10 +325,12 @@ func BenchmarkRenewalDuringLargeReply(b *testing.B) {
 			connection := dialSession(b, format, server.address, server.dial)
 			var latencies []time.Duration
 			for b.Loop() {
-				large := startCall(b.Context(), connection.Do, &kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Limit: 256 << 10}}})
+				large := startCall(b.Context(), connection.Do,
+					&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Limit: 256 << 10}}})
 				for len(large) == 0 {
 					start := time.Now()
-					testsupport.RequireNoError(b, <-startCall(b.Context(), connection.Do, &kv.Request{Renew: &kv.RenewRequest{}}))
+					testsupport.RequireNoError(b,
+						<-startCall(b.Context(), connection.Do, &kv.Request{Renew: &kv.RenewRequest{}}))
 					latencies = append(latencies, time.Since(start))
 					time.Sleep(time.Millisecond)
 				}

@@ -40,16 +40,20 @@ func readLargeValue(_ context.Context, request *kv.Request) (*kv.Response, error
 }
 
 func waitUntilUnused(t *testing.T, shared *budget.Budget) {
-	testsupport.WaitUntil(t, testTimeout, "the budget is unused", func() bool { return shared.GetUsage().Used == budget.Limits{} })
+	testsupport.WaitUntil(t, testTimeout, "the budget is unused", func() bool {
+		return shared.GetUsage().Used == budget.Limits{}
+	})
 }
 
 func TestClientsThatNeverReadAreBoundedAndEvicted(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		budgets, service := newSmallBudgets(), &mockService{do: readLargeValue, sessions: make(chan *mockSession, 16)}
 		endpoint := mockEndpoint{handle: func(ctx context.Context, _ string, request any) (any, error) {
 			return readLargeValue(ctx, request.(*replication.ForwardRequest).Request)
 		}}
-		address := startServer(t, format, wireserver.Backend{Service: service, Endpoint: endpoint, Budgets: budgets}).address
+		address := startServer(t, format,
+			wireserver.Backend{Service: service, Endpoint: endpoint, Budgets: budgets}).address
 		ctx, cancel := context.WithCancel(newContext(t))
 		var calls sync.WaitGroup
 		defer calls.Wait()
@@ -77,7 +81,8 @@ func TestClientsThatNeverReadAreBoundedAndEvicted(t *testing.T) {
 			}
 			return usage.EvictedCount > 0
 		})
-		_, err := newEndpointClient(t, format, address, nil).Forward(ctx, &replication.ForwardRequest{Request: newRead()})
+		_, err := newEndpointClient(t, format, address, nil).Forward(ctx,
+			&replication.ForwardRequest{Request: newRead()})
 		testsupport.RequireNoError(t, err)
 		reader := dialSession(t, format, address, nil)
 		var reads errgroup.Group

@@ -16,13 +16,18 @@ func TestMessageIsNotDecodedWithoutRoomForItsStructs(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		const elementCount = 900_000
 		budgets, ctx := newSmallBudgets(), newContext(t)
-		connection := dialSession(t, format, startServer(t, format, wireserver.Backend{Service: newMockService(), Budgets: budgets}).address, nil)
-		_, err := connection.Do(ctx, &kv.Request{Op: kv.Op{Put: &kv.PutRequest{}, Txn: &kv.TxnRequest{If: make([]kv.Compare, elementCount)}}})
+		connection := dialSession(t, format,
+			startServer(t, format, wireserver.Backend{Service: newMockService(), Budgets: budgets}).address, nil)
+		_, err := connection.Do(ctx,
+			&kv.Request{Op: kv.Op{Put: &kv.PutRequest{}, Txn: &kv.TxnRequest{If: make([]kv.Compare, elementCount)}}})
 		requireCode(t, err, kv.CodeUnavailable)
-		_, err = connection.Do(ctx, &kv.Request{Op: kv.Op{Put: &kv.PutRequest{}, Txn: &kv.TxnRequest{If: make([]kv.Compare, elementCount/10)}}})
+		_, err = connection.Do(ctx, &kv.Request{
+			Op: kv.Op{Put: &kv.PutRequest{}, Txn: &kv.TxnRequest{If: make([]kv.Compare, elementCount/10)}},
+		})
 		testsupport.RequireNoError(t, err)
 		waitUntilUnused(t, budgets.Clients)
-		testsupport.RequireNoError(t, connection.Send(&kv.SessionMessage{Attach: make([]kv.WatchRequest, elementCount)}))
+		testsupport.RequireNoError(t,
+			connection.Send(&kv.SessionMessage{Attach: make([]kv.WatchRequest, elementCount)}))
 		testsupport.WaitUntil(t, testTimeout, "the session has ended", func() bool { return connection.Err() != nil })
 		requireErrorText(t, connection.Err(), "memory budget")
 	})

@@ -12,7 +12,7 @@ import (
 )
 
 // EndpointClient calls the replication.Endpoint or replication.Relay at one address, over one
-// connection. It connects on demand, and drops a connection that has been silent for 2 s.
+// connection. It connects on demand, and drops a connection that has been unresponsive for 2 s.
 // It never retries a call. It is safe for concurrent use.
 type EndpointClient struct{ connections reconnector }
 
@@ -21,7 +21,9 @@ var _ replication.Endpoint = (*EndpointClient)(nil)
 // NewEndpointClient returns a client of address. A nil dial means socket.DialTCP.
 func NewEndpointClient(format codec.Format, address string, dial socket.DialFunc) *EndpointClient {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &EndpointClient{connections: reconnector{format: format, address: address, dial: dial, ctx: ctx, cancel: cancel}}
+	return &EndpointClient{
+		connections: reconnector{format: format, address: address, dial: dial, ctx: ctx, cancel: cancel},
+	}
 }
 
 // Close fails the calls in flight and all later ones with kv.CodeUnavailable.
@@ -42,7 +44,8 @@ func (c *EndpointClient) GetLastArrival() time.Time {
 	return time.Time{}
 }
 
-// GetLastFragment returns when the server last sent or acknowledged a part of an incomplete message, or the zero time without a connection.
+// GetLastFragment returns when the server last sent or acknowledged a part of an incomplete message, or the zero time
+// without a connection.
 func (c *EndpointClient) GetLastFragment() (fragmentAt time.Time) {
 	if client := c.connections.getLiveClient(); client != nil {
 		_, fragmentAt, _ = client.GetArrivals()
@@ -50,7 +53,9 @@ func (c *EndpointClient) GetLastFragment() (fragmentAt time.Time) {
 	return fragmentAt
 }
 
-func callEndpoint[Response, Request any](ctx context.Context, c *EndpointClient, method mux.Method, request *Request) (*Response, error) {
+func callEndpoint[Response, Request any](
+	ctx context.Context, c *EndpointClient, method mux.Method, request *Request,
+) (*Response, error) {
 	client, err := c.connections.getClient(ctx)
 	if err != nil {
 		return nil, err
@@ -71,7 +76,9 @@ func (c *EndpointClient) Forward(ctx context.Context, request *replication.Forwa
 }
 
 // ForwardWrites implements replication.Relay.
-func (c *EndpointClient) ForwardWrites(ctx context.Context, batch *replication.WriteBatch) (*replication.WriteResults, error) {
+func (c *EndpointClient) ForwardWrites(
+	ctx context.Context, batch *replication.WriteBatch,
+) (*replication.WriteResults, error) {
 	return callEndpoint[replication.WriteResults](ctx, c, mux.MethodForwardWrites, batch)
 }
 
@@ -81,7 +88,9 @@ func (c *EndpointClient) Confirm(ctx context.Context, request *replication.Empty
 }
 
 // GetStatus implements replication.Endpoint.
-func (c *EndpointClient) GetStatus(ctx context.Context, request *replication.StatusRequest) (*replication.Status, error) {
+func (c *EndpointClient) GetStatus(
+	ctx context.Context, request *replication.StatusRequest,
+) (*replication.Status, error) {
 	return callEndpoint[replication.Status](ctx, c, mux.MethodGetStatus, request)
 }
 
@@ -89,6 +98,9 @@ func (c *EndpointClient) GetStatus(ctx context.Context, request *replication.Sta
 func (c *EndpointClient) Execute(ctx context.Context, request *replication.Command) (*replication.Status, error) {
 	if request != nil && request.Init != nil {
 		return callEndpoint[replication.Status](ctx, c, mux.MethodInit, request.Init)
+	}
+	if request != nil && request.Freeze != 0 {
+		return callEndpoint[replication.Status](ctx, c, mux.MethodFreeze, request)
 	}
 	if request != nil && request.Members != nil {
 		return callEndpoint[replication.Status](ctx, c, mux.MethodChangeMembers, request.Members)
@@ -103,27 +115,37 @@ func (c *EndpointClient) Execute(ctx context.Context, request *replication.Comma
 }
 
 // ReadChanges implements replication.Endpoint.
-func (c *EndpointClient) ReadChanges(ctx context.Context, request *replication.ReadChangesRequest) (*replication.ChangeBatch, error) {
+func (c *EndpointClient) ReadChanges(
+	ctx context.Context, request *replication.ReadChangesRequest,
+) (*replication.ChangeBatch, error) {
 	return callEndpoint[replication.ChangeBatch](ctx, c, mux.MethodReadChanges, request)
 }
 
 // ApplyChanges implements replication.Endpoint.
-func (c *EndpointClient) ApplyChanges(ctx context.Context, request *replication.ChangeBatch) (*replication.Acknowledgement, error) {
+func (c *EndpointClient) ApplyChanges(
+	ctx context.Context, request *replication.ChangeBatch,
+) (*replication.Acknowledgement, error) {
 	return callEndpoint[replication.Acknowledgement](ctx, c, mux.MethodApplyChanges, request)
 }
 
 // Acknowledge implements replication.Endpoint.
-func (c *EndpointClient) Acknowledge(ctx context.Context, request *replication.Acknowledgement) (*replication.Empty, error) {
+func (c *EndpointClient) Acknowledge(
+	ctx context.Context, request *replication.Acknowledgement,
+) (*replication.Empty, error) {
 	return callEndpoint[replication.Empty](ctx, c, mux.MethodAcknowledge, request)
 }
 
 // ReadSeed implements replication.Endpoint.
-func (c *EndpointClient) ReadSeed(ctx context.Context, request *replication.ReadSeedRequest) (*replication.SeedChunk, error) {
+func (c *EndpointClient) ReadSeed(
+	ctx context.Context, request *replication.ReadSeedRequest,
+) (*replication.SeedChunk, error) {
 	return callEndpoint[replication.SeedChunk](ctx, c, mux.MethodReadSeed, request)
 }
 
 // StageSeed implements replication.Endpoint.
-func (c *EndpointClient) StageSeed(ctx context.Context, request *replication.StageSeedRequest) (*replication.SeedProgress, error) {
+func (c *EndpointClient) StageSeed(
+	ctx context.Context, request *replication.StageSeedRequest,
+) (*replication.SeedProgress, error) {
 	return callEndpoint[replication.SeedProgress](ctx, c, mux.MethodStageSeed, request)
 }
 

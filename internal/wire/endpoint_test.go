@@ -21,7 +21,8 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-var endpointTimeoutPattern = regexp.MustCompile(`^(cannot connect to \S+ within|connection to \S+ has been silent for) `)
+var endpointTimeoutPattern = regexp.MustCompile(
+	`^(cannot connect to \S+ within|connection to \S+ has been unresponsive for) `)
 
 // newHoldingEndpoint holds each forwarded put until it is cancelled, and answers all else at once.
 func newHoldingEndpoint(started chan<- struct{}) mockEndpoint {
@@ -35,7 +36,7 @@ func newHoldingEndpoint(started chan<- struct{}) mockEndpoint {
 }
 
 // retryAfterTimeouts repeats call while it fails with one of EndpointClient's timeouts, of 1 s for a
-// connection attempt and 2 s for a silence, which a machine that is short of CPU exceeds.
+// connection attempt and 2 s for an idle time, which a machine that is short of CPU exceeds.
 // A server that starves its connection causes the same errors, so only a stall of the machine permits another attempt.
 func retryAfterTimeouts(t *testing.T, call func(context.Context) error) error {
 	const maxAttemptCount = 3
@@ -43,14 +44,17 @@ func retryAfterTimeouts(t *testing.T, call func(context.Context) error) error {
 	for attemptCount := 1; ; attemptCount++ {
 		start := time.Now()
 		err := call(newContext(t))
-		if err == nil || attemptCount == maxAttemptCount || !endpointTimeoutPattern.MatchString(err.Error()) || stalls.SumStalls(start, time.Now()) == 0 {
+		if err == nil || attemptCount == maxAttemptCount || !endpointTimeoutPattern.MatchString(err.Error()) ||
+			stalls.SumStalls(start, time.Now()) == 0 {
 			return err
 		}
 		t.Logf("attempt %d: %v", attemptCount, err)
 	}
 }
 
-func callWithRetries[Request, Response any](t *testing.T, call func(context.Context, Request) (Response, error), request Request) (response Response, err error) {
+func callWithRetries[Request, Response any](
+	t *testing.T, call func(context.Context, Request) (Response, error), request Request,
+) (response Response, err error) {
 	err = retryAfterTimeouts(t, func(ctx context.Context) error {
 		response, err = call(ctx, request)
 		return err
@@ -63,14 +67,17 @@ func checkMethod[Request, Response any](
 	call func(*wire.EndpointClient, context.Context, *Request) (*Response, error),
 ) {
 	t.Helper()
-	server := startServer(t, format, wireserver.Backend{Endpoint: mockEndpoint{func(_ context.Context, method string, received any) (any, error) {
-		if difference := gocmp.Diff(request, received); method != name || difference != "" {
-			t.Errorf("%s arrived as %s: %s", name, method, difference)
-		}
-		return expected, nil
-	}}})
+	server := startServer(t, format,
+		wireserver.Backend{Endpoint: mockEndpoint{func(_ context.Context, method string, received any) (any, error) {
+			if difference := gocmp.Diff(request, received); method != name || difference != "" {
+				t.Errorf("%s arrived as %s: %s", name, method, difference)
+			}
+			return expected, nil
+		}}})
 	client := newEndpointClient(t, format, server.address, nil)
-	response, err := callWithRetries(t, func(ctx context.Context, request *Request) (*Response, error) { return call(client, ctx, request) }, request)
+	response, err := callWithRetries(t, func(ctx context.Context, request *Request) (*Response, error) {
+		return call(client, ctx, request)
+	}, request)
 	testsupport.RequireNoError(t, err)
 	if status, isStatus := any(response).(*replication.Status); isStatus && name == "GetStatus" {
 		if status.Capacity.MaxConnectionCount == 0 {
@@ -88,34 +95,45 @@ func TestEveryEndpointMethod(t *testing.T) {
 		type client = wire.EndpointClient
 		empty, status := &replication.Empty{}, &replication.Status{Node: "n1", Lag: time.Second}
 		acknowledgement := &replication.Acknowledgement{SeedID: 2, Epoch: 3}
-		batch := &replication.ChangeBatch{SeedID: 2, Changes: []replication.Change{{Epoch: 3, Renewed: []kv.LeaseID{4}}}}
+		batch := &replication.ChangeBatch{
+			SeedID: 2, Changes: []replication.Change{{Epoch: 3, Renewed: []kv.LeaseID{4}}},
+		}
 		chunk := &replication.SeedChunk{Chunk: replication.Chunk{Base: []kv.KeyValue{{Key: []byte("key")}}}}
 		renewal := &kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{5}}}
 		checkMethod(t, format, "Confirm", empty, &replication.Confirmation{SeedID: 2}, (*client).Confirm)
-		checkMethod(t, format, "Forward", &replication.ForwardRequest{Epoch: 3, Request: newPut([]byte("v"))}, &kv.Response{Revision: 6}, (*client).Forward)
-		checkMethod(t, format, "ForwardWrites", &replication.WriteBatch{Epoch: 3, Writes: []*kv.Request{newPut([]byte("v"))}},
-			&replication.WriteResults{Results: []replication.WriteResult{{Response: &kv.Response{Revision: 6}}}}, (*client).ForwardWrites)
-		checkMethod(t, format, "Forward", &replication.ForwardRequest{Request: renewal}, &kv.Response{Revision: 7}, (*client).Forward)
-		checkMethod(t, format, "GetStatus", &replication.StatusRequest{PeerSilence: 1}, status, (*client).GetStatus)
-		checkMethod(t, format, "Execute", &replication.Command{Route: &replication.RouteUpdate{Group: "g"}}, status, (*client).Execute)
+		checkMethod(t, format, "Forward", &replication.ForwardRequest{Epoch: 3, Request: newPut([]byte("v"))},
+			&kv.Response{Revision: 6}, (*client).Forward)
+		checkMethod(t, format, "ForwardWrites",
+			&replication.WriteBatch{Epoch: 3, Writes: []*kv.Request{newPut([]byte("v"))}},
+			&replication.WriteResults{Results: []replication.WriteResult{{Response: &kv.Response{Revision: 6}}}},
+			(*client).ForwardWrites)
+		checkMethod(t, format, "Forward", &replication.ForwardRequest{Request: renewal}, &kv.Response{Revision: 7},
+			(*client).Forward)
+		checkMethod(t, format, "GetStatus", &replication.StatusRequest{PeerIdleTime: 1}, status, (*client).GetStatus)
+		checkMethod(t, format, "Execute", &replication.Command{Route: &replication.RouteUpdate{Group: "g"}}, status,
+			(*client).Execute)
 		checkMethod(t, format, "ReadChanges", &replication.ReadChangesRequest{After: 8}, batch, (*client).ReadChanges)
 		checkMethod(t, format, "ApplyChanges", batch, acknowledgement, (*client).ApplyChanges)
 		checkMethod(t, format, "Acknowledge", acknowledgement, empty, (*client).Acknowledge)
 		checkMethod(t, format, "ReadSeed", &replication.ReadSeedRequest{SeedID: 2}, chunk, (*client).ReadSeed)
-		checkMethod(t, format, "StageSeed", &replication.StageSeedRequest{Chunk: chunk}, &replication.SeedProgress{Complete: true}, (*client).StageSeed)
-		checkMethod(t, format, "Scan", &replication.ScanRequest{Revision: 9}, &replication.ScanResult{KeyCount: 10}, (*client).Scan)
+		checkMethod(t, format, "StageSeed", &replication.StageSeedRequest{Chunk: chunk},
+			&replication.SeedProgress{Complete: true}, (*client).StageSeed)
+		checkMethod(t, format, "Scan", &replication.ScanRequest{Revision: 9}, &replication.ScanResult{KeyCount: 10},
+			(*client).Scan)
 	})
 }
 
 func TestLargeReplicationRequest(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		value := newPattern(9<<20, 1)
-		server := startServer(t, format, wireserver.Backend{Endpoint: mockEndpoint{func(_ context.Context, _ string, request any) (any, error) {
-			intact := string(request.(*replication.StageSeedRequest).Chunk.Chunk.Base[0].Value) == string(value)
-			return &replication.SeedProgress{Complete: intact}, nil
-		}}})
+		server := startServer(t, format,
+			wireserver.Backend{Endpoint: mockEndpoint{func(_ context.Context, _ string, request any) (any, error) {
+				intact := string(request.(*replication.StageSeedRequest).Chunk.Chunk.Base[0].Value) == string(value)
+				return &replication.SeedProgress{Complete: intact}, nil
+			}}})
 		chunk := &replication.SeedChunk{Chunk: replication.Chunk{Base: []kv.KeyValue{{Value: value}}}}
-		progress, err := callWithRetries(t, newEndpointClient(t, format, server.address, nil).StageSeed, &replication.StageSeedRequest{Chunk: chunk})
+		progress, err := callWithRetries(t, newEndpointClient(t, format, server.address, nil).StageSeed,
+			&replication.StageSeedRequest{Chunk: chunk})
 		testsupport.RequireNoError(t, err)
 		if !progress.Complete {
 			t.Fatal("the chunk was corrupted")
@@ -165,7 +183,8 @@ func TestHeldForwardsStarveNoOtherMethod(t *testing.T) {
 				<-startCall(ctx, client.Confirm, nil),
 				<-startCall(ctx, client.ApplyChanges, nil),
 				<-startCall(ctx, client.Acknowledge, nil),
-				<-startCall(ctx, client.Forward, &replication.ForwardRequest{Request: &kv.Request{Renew: &kv.RenewRequest{}}}))
+				<-startCall(ctx, client.Forward,
+					&replication.ForwardRequest{Request: &kv.Request{Renew: &kv.RenewRequest{}}}))
 			if len(ended) > 0 {
 				return <-ended
 			}
@@ -203,14 +222,14 @@ func TestEndpointClientReconnectsAfterRestart(t *testing.T) {
 	}
 }
 
-func TestEndpointClientDetectsSilence(t *testing.T) {
+func TestEndpointClientDetectsIdleTime(t *testing.T) {
 	t.Parallel()
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		server := startServer(t, format, wireserver.Backend{Endpoint: newHoldingEndpoint(nil)})
 		client := newEndpointClient(t, format, server.address, nil)
 		waitUntilConfirmed(t, client)
 		server.gate.SetBlocked(true)
-		for _, expected := range []string{"silent", "cannot connect"} {
+		for _, expected := range []string{"unresponsive", "cannot connect"} {
 			_, err := client.Confirm(newContext(t), nil)
 			requireCode(t, err, kv.CodeUnavailable)
 			if !strings.Contains(err.Error(), expected) {

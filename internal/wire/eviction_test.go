@@ -35,12 +35,15 @@ func (s lateUpdateSession) Receive(ctx context.Context) (*kv.Update, error) {
 func TestEvictedSessionSendsNoUpdateAfterADroppedOne(t *testing.T) {
 	t.Parallel()
 	service, budgets := lateUpdateService{newMockService()}, budget.NewSet(budget.Limits{1 << 20, poolBytes, poolBytes})
-	transport := dialTransport(t, codec.V2, startServer(t, codec.V2, wireserver.Backend{Service: service, Budgets: budgets}).address)
-	writeFrame(t, transport, mux.Header{Type: mux.FrameOpen}, codec.V2.Append(nil, &mux.Opening{Version: version.Current, IsMultiplexed: true}))
+	transport := dialTransport(t, codec.V2,
+		startServer(t, codec.V2, wireserver.Backend{Service: service, Budgets: budgets}).address)
+	writeFrame(t, transport, mux.Header{Type: mux.FrameOpen},
+		codec.V2.Append(nil, &mux.Opening{Version: version.Current, IsMultiplexed: true}))
 	var backends [2]*mockSession
 	for index := range backends {
 		header := mux.Header{Type: mux.FrameOpen, Session: mux.SessionID(1 + index)}
-		writeFrame(t, transport, header, codec.V2.Append(nil, &mux.Opening{Version: version.Current, Hello: &kv.Hello{}}))
+		writeFrame(t, transport, header,
+			codec.V2.Append(nil, &mux.Opening{Version: version.Current, Hello: &kv.Hello{}}))
 		backends[index] = receiveValue(t, service.sessions)
 	}
 	// The first session fills the socket, so the updates of the second stay in the outbox.
@@ -48,7 +51,9 @@ func TestEvictedSessionSendsNoUpdateAfterADroppedOne(t *testing.T) {
 	time.Sleep(200 * time.Millisecond)
 	backends[1].updates <- &kv.Update{Progress: 1}
 	backends[1].updates <- &kv.Update{Progress: 2}
-	oversized := mux.Frame{Header: mux.Header{Type: mux.FrameSession, Session: 2}, Remaining: 3 << 20, Payload: []byte{0}}
+	oversized := mux.Frame{
+		Header: mux.Header{Type: mux.FrameSession, Session: 2}, Remaining: 3 << 20, Payload: []byte{0},
+	}
 	testsupport.RequireNoError(t, transport.Write(transport.AppendFrame(nil, oversized)))
 	receiveValue(t, backends[1].closed)
 

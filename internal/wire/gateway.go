@@ -13,7 +13,8 @@ import (
 // GatewayState is what a gateway tells a client about itself.
 type GatewayState = mux.GatewayState
 
-// Gateway is a client's connection to one gateway, and carries its sessions to any nodes. It is safe for concurrent use.
+// Gateway is a client's connection to one gateway, and carries its sessions to any nodes. It is safe for concurrent
+// use.
 type Gateway struct{ connection *mux.Gateway }
 
 // DialGateway connects to the gateway at address. ctx bounds only this call, and a nil dial means socket.DialTCP.
@@ -32,7 +33,9 @@ func DialStandbyGateway(ctx context.Context, address string, dial socket.DialFun
 // RequestState makes the gateway send its state, which causes a call of onChange. It does not block.
 func (g *Gateway) RequestState() { g.connection.RequestState() }
 
-func dialGateway(ctx context.Context, address string, dial socket.DialFunc, isStandby bool, onChange func()) (*Gateway, error) {
+func dialGateway(
+	ctx context.Context, address string, dial socket.DialFunc, isStandby bool, onChange func(),
+) (*Gateway, error) {
 	transport, err := dialTransport(ctx, mux.GatewayFormat, address, true, dial)
 	if err != nil {
 		return nil, err

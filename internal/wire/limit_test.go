@@ -35,14 +35,14 @@ func TestConnectionLimitsLeaveRoomForBridges(t *testing.T) {
 		_, err = callWithRetries(t, bridge.GetStatus, nil)
 		testsupport.RequireNoError(t, err)
 
-		// Silent connections past the limit replace the oldest silent ones, and no other.
-		var silent []net.Conn
+		// Unresponsive connections past the limit replace the oldest unresponsive ones, and no other.
+		var unresponsive []net.Conn
 		for range 2*maxConnectionCount - maxClientCount {
 			conn, err := network.DialTCP(t.Context(), address)
 			testsupport.RequireNoError(t, err)
-			silent = append(silent, conn)
+			unresponsive = append(unresponsive, conn)
 		}
-		for _, replaced := range silent[:len(silent)-(maxConnectionCount-maxClientCount)] {
+		for _, replaced := range unresponsive[:len(unresponsive)-(maxConnectionCount-maxClientCount)] {
 			testsupport.RequireNoError(t, replaced.SetReadDeadline(time.Now().Add(testTimeout)))
 			_, err = io.ReadAll(replaced)
 			testsupport.RequireNoError(t, err)
@@ -52,7 +52,7 @@ func TestConnectionLimitsLeaveRoomForBridges(t *testing.T) {
 		_, err = sessions[0].Do(newContext(t), newPut(nil))
 		testsupport.RequireNoError(t, err)
 
-		for _, conn := range silent {
+		for _, conn := range unresponsive {
 			conn.Close()
 		}
 		sessions[0].Close()
@@ -86,7 +86,9 @@ func TestAcceptSurvivesDescriptorExhaustion(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", "127.0.0.1:0")
 		testsupport.RequireNoError(t, err)
-		serveListener(t, format, &exhaustedListener{listener, []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS}}, wireserver.Backend{Service: newMockService()})
+		serveListener(t, format, &exhaustedListener{
+			listener, []syscall.Errno{syscall.EMFILE, syscall.ENFILE, syscall.ENOBUFS},
+		}, wireserver.Backend{Service: newMockService()})
 		_, err = dialSession(t, format, listener.Addr().String(), nil).Do(newContext(t), newPut(nil))
 		testsupport.RequireNoError(t, err)
 	})

@@ -93,7 +93,9 @@ func callMock[Response any](ctx context.Context, e mockEndpoint, method string, 
 	return typed, err
 }
 
-func (e mockEndpoint) ForwardWrites(ctx context.Context, batch *replication.WriteBatch) (*replication.WriteResults, error) {
+func (e mockEndpoint) ForwardWrites(
+	ctx context.Context, batch *replication.WriteBatch,
+) (*replication.WriteResults, error) {
 	return callMock[replication.WriteResults](ctx, e, "ForwardWrites", batch)
 }
 
@@ -113,27 +115,39 @@ func (e mockEndpoint) Execute(ctx context.Context, request *replication.Command)
 	return callMock[replication.Status](ctx, e, "Execute", request)
 }
 
-func (e mockEndpoint) ReadChanges(ctx context.Context, request *replication.ReadChangesRequest) (*replication.ChangeBatch, error) {
+func (e mockEndpoint) ReadChanges(
+	ctx context.Context, request *replication.ReadChangesRequest,
+) (*replication.ChangeBatch, error) {
 	return callMock[replication.ChangeBatch](ctx, e, "ReadChanges", request)
 }
 
-func (e mockEndpoint) ApplyChanges(ctx context.Context, request *replication.ChangeBatch) (*replication.Acknowledgement, error) {
+func (e mockEndpoint) ApplyChanges(
+	ctx context.Context, request *replication.ChangeBatch,
+) (*replication.Acknowledgement, error) {
 	return callMock[replication.Acknowledgement](ctx, e, "ApplyChanges", request)
 }
 
-func (e mockEndpoint) Acknowledge(ctx context.Context, request *replication.Acknowledgement) (*replication.Empty, error) {
+func (e mockEndpoint) Acknowledge(
+	ctx context.Context, request *replication.Acknowledgement,
+) (*replication.Empty, error) {
 	return callMock[replication.Empty](ctx, e, "Acknowledge", request)
 }
 
-func (e mockEndpoint) ReadSeed(ctx context.Context, request *replication.ReadSeedRequest) (*replication.SeedChunk, error) {
+func (e mockEndpoint) ReadSeed(
+	ctx context.Context, request *replication.ReadSeedRequest,
+) (*replication.SeedChunk, error) {
 	return callMock[replication.SeedChunk](ctx, e, "ReadSeed", request)
 }
 
-func (e mockEndpoint) StageSeed(ctx context.Context, request *replication.StageSeedRequest) (*replication.SeedProgress, error) {
+func (e mockEndpoint) StageSeed(
+	ctx context.Context, request *replication.StageSeedRequest,
+) (*replication.SeedProgress, error) {
 	return callMock[replication.SeedProgress](ctx, e, "StageSeed", request)
 }
 
-func (e mockEndpoint) ReadBackup(ctx context.Context, request *replication.ReadBackupRequest) (*replication.BackupBlock, error) {
+func (e mockEndpoint) ReadBackup(
+	ctx context.Context, request *replication.ReadBackupRequest,
+) (*replication.BackupBlock, error) {
 	return callMock[replication.BackupBlock](ctx, e, "ReadBackup", request)
 }
 
@@ -163,7 +177,9 @@ func echoRequest(request *kv.Request) *kv.Response {
 }
 
 func newUpdate(progress kv.Revision, value []byte) *kv.Update {
-	return &kv.Update{Progress: progress, Watches: []kv.WatchEvents{{ID: 1, Events: []kv.Event{{KV: kv.KeyValue{Value: value}}}}}}
+	return &kv.Update{
+		Progress: progress, Watches: []kv.WatchEvents{{ID: 1, Events: []kv.Event{{KV: kv.KeyValue{Value: value}}}}},
+	}
 }
 
 // newPattern returns size bytes that depend on seed and on their offset.
@@ -252,7 +268,8 @@ func startServerAt(t testing.TB, format codec.Format, backend wireserver.Backend
 
 func dialSession(t testing.TB, format codec.Format, address string, dial network.DialFunc) *wire.Connection {
 	t.Helper()
-	connection, err := wire.DialSession(newContext(t), format, address, kv.Hello{Client: 7, Group: "group", Address: "forged"}, dial)
+	connection, err := wire.DialSession(newContext(t), format, address,
+		kv.Hello{Client: 7, Group: "group", Address: "forged"}, dial)
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(connection.Close)
 	return connection
@@ -265,7 +282,9 @@ func newEndpointClient(t testing.TB, format codec.Format, address string, dial n
 }
 
 // startCall runs call on a goroutine and returns the channel of its error.
-func startCall[Request, Response any](ctx context.Context, call func(context.Context, Request) (Response, error), request Request) <-chan error {
+func startCall[Request, Response any](
+	ctx context.Context, call func(context.Context, Request) (Response, error), request Request,
+) <-chan error {
 	result := make(chan error, 1)
 	go func() {
 		_, err := call(ctx, request)
@@ -287,7 +306,8 @@ func receiveValue[T any](t testing.TB, channel <-chan T) T {
 
 func requireCode(t testing.TB, err error, expected kv.Code) {
 	t.Helper()
-	if actual, ok := err.(*kv.Error); !ok || actual.Code != expected { //nolint:errorlint // the interface promises an unwrapped *kv.Error
+	//nolint:errorlint // the interface promises an unwrapped *kv.Error
+	if actual, ok := err.(*kv.Error); !ok || actual.Code != expected {
 		t.Fatalf("error is %#v; expected code %d", err, expected)
 	}
 }

@@ -15,15 +15,18 @@ import (
 type Multiplexer struct{ *mux.Multiplexer }
 
 // DialMultiplexer is DialSession for a multiplexed connection. A node of release v0.2.0 gives kv.CodeIncompatible.
-func DialMultiplexer(ctx context.Context, format codec.Format, address string, dial socket.DialFunc) (Multiplexer, error) {
+func DialMultiplexer(
+	ctx context.Context, format codec.Format, address string, dial socket.DialFunc,
+) (Multiplexer, error) {
 	if dial == nil {
 		dial = socket.DialTCP
 	}
 	var conn net.Conn
-	transport, err := dialTransport(ctx, format, address, false, func(ctx context.Context, address string) (_ net.Conn, err error) {
-		conn, err = dial(ctx, address)
-		return conn, err
-	})
+	transport, err := dialTransport(ctx, format, address, false,
+		func(ctx context.Context, address string) (_ net.Conn, err error) {
+			conn, err = dial(ctx, address)
+			return conn, err
+		})
 	if err != nil {
 		return Multiplexer{}, err
 	}

@@ -42,7 +42,8 @@ func openMultiplexedSession(t testing.TB, multiplexer wire.Multiplexer, hello kv
 
 func requireEcho(t testing.TB, session *wire.Connection, value []byte) {
 	t.Helper()
-	if response, err := session.Do(newContext(t), newPut(value)); err != nil || !bytes.Equal(getValue(response), value) {
+	if response, err := session.Do(newContext(t), newPut(value)); err != nil ||
+		!bytes.Equal(getValue(response), value) {
 		t.Errorf("the echo of %d bytes differs, or failed with %v", len(value), err)
 	}
 }
@@ -50,15 +51,20 @@ func requireEcho(t testing.TB, session *wire.Connection, value []byte) {
 func TestMultiplexedSessionsKeepTheirMessagesApart(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		service := newMockService()
-		multiplexer := dialMultiplexer(t, format, startServer(t, format, wireserver.Backend{Service: service}).address, nil)
+		multiplexer := dialMultiplexer(t, format, startServer(t, format, wireserver.Backend{Service: service}).address,
+			nil)
 		var clients sync.WaitGroup
 		for index := range 12 {
-			hello := kv.Hello{Client: kv.ClientID(index), Group: fmt.Sprint("group", index), Address: fmt.Sprint("host:", index)}
+			hello := kv.Hello{
+				Client: kv.ClientID(index), Group: fmt.Sprint("group", index), Address: fmt.Sprint("host:", index),
+			}
 			session, backend := openMultiplexedSession(t, multiplexer, hello), receiveValue(t, service.sessions)
-			if hello.IsMultiplexed = true; backend.hello != hello {
+			hello.IsMultiplexed = true
+			if backend.hello != hello {
 				t.Errorf("the backend got %+v, expected %+v", backend.hello, hello)
 			}
-			// The sizes alternate between one frame and several, whose fragments interleave with those of other sessions.
+			// The sizes alternate between one frame and several, whose fragments interleave with those of other
+			// sessions.
 			newValue := func(round int) []byte { return newPattern(100+round%2*200_000, index+round) }
 			clients.Go(func() {
 				for round := range 10 {
@@ -90,16 +96,20 @@ func TestStalledSessionBlocksNoOther(t *testing.T) {
 			}
 			return echoRequest(request), nil
 		}
-		multiplexer := dialMultiplexer(t, format, startServer(t, format, wireserver.Backend{Service: service}).address, nil)
+		multiplexer := dialMultiplexer(t, format, startServer(t, format, wireserver.Backend{Service: service}).address,
+			nil)
 		stalled, stalledBackend := openMultiplexedSession(t, multiplexer, kv.Hello{}), receiveValue(t, service.sessions)
 		other, otherBackend := openMultiplexedSession(t, multiplexer, kv.Hello{}), receiveValue(t, service.sessions)
 
 		// The stalled session fills its slots and both of its windows.
 		var results []<-chan error
 		for range mux.MethodDo.GetMaxSlots() {
-			results = append(results, startCall(newContext(t), stalled.Do, &kv.Request{GetRevision: &kv.RevisionRequest{}}))
+			results = append(results,
+				startCall(newContext(t), stalled.Do, &kv.Request{GetRevision: &kv.RevisionRequest{}}))
 		}
-		testsupport.WaitUntil(t, testTimeout, "the calls have started", func() bool { return heldCount.Load() == mux.MethodDo.GetMaxSlots() })
+		testsupport.WaitUntil(t, testTimeout, "the calls have started", func() bool {
+			return heldCount.Load() == mux.MethodDo.GetMaxSlots()
+		})
 		stalledBackend.updates <- newUpdate(1, newPattern(mux.UpdateWindowBytes, 0))
 		for _, size := range []int{1, mux.MessageWindowBytes} {
 			attach := []kv.WatchRequest{{Keys: kv.KeyRange{Key: newPattern(size, 0)}}}
@@ -133,7 +143,8 @@ func TestStalledSessionBlocksNoOther(t *testing.T) {
 func TestFailureEndsOnlyItsSession(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		service := newMockService()
-		multiplexer := dialMultiplexer(t, format, startServer(t, format, wireserver.Backend{Service: service}).address, nil)
+		multiplexer := dialMultiplexer(t, format, startServer(t, format, wireserver.Backend{Service: service}).address,
+			nil)
 		other, otherBackend := openMultiplexedSession(t, multiplexer, kv.Hello{}), receiveValue(t, service.sessions)
 
 		failed, backend := openMultiplexedSession(t, multiplexer, kv.Hello{}), receiveValue(t, service.sessions)
@@ -163,7 +174,8 @@ func TestEvictionEndsOnlyItsSession(t *testing.T) {
 		budgets, service := budget.NewSet(budget.Limits{1 << 20, poolBytes, poolBytes}), newMockService()
 		address := startServer(t, format, wireserver.Backend{Service: service, Budgets: budgets}).address
 		multiplexer := dialMultiplexer(t, format, address, nil)
-		other, evicted := openMultiplexedSession(t, multiplexer, kv.Hello{}), openMultiplexedSession(t, multiplexer, kv.Hello{})
+		other, evicted := openMultiplexedSession(t, multiplexer, kv.Hello{}),
+			openMultiplexedSession(t, multiplexer, kv.Hello{})
 		// A session message is never refused, so this one takes the pool of requests past twice its size.
 		attach := []kv.WatchRequest{{Keys: kv.KeyRange{Key: newPattern(3<<20, 0)}}}
 		testsupport.RequireNoError(t, evicted.Send(&kv.SessionMessage{Attach: attach}))
@@ -197,7 +209,8 @@ func TestOnlyAGatewayPassesAnIdentity(t *testing.T) {
 		root, service := t.TempDir(), newMockService()
 		listener, err := security.Policy{Credentials: securitytest.Issue(t, root, "node/east/new")}.Listen(
 			network.ClassClient, "127.0.0.1:0", security.ProtocolGRPC,
-			security.Identity{Role: security.RoleClient}, security.Identity{Role: security.RoleBridge}, security.Identity{Role: security.RoleGateway})
+			security.Identity{Role: security.RoleClient}, security.Identity{Role: security.RoleBridge},
+			security.Identity{Role: security.RoleGateway})
 		testsupport.RequireNoError(t, err)
 		serveListener(t, format, listener, wireserver.Backend{Service: service})
 		address := listener.Addr().String()
@@ -274,22 +287,30 @@ func (s *tickedSession) Close() {
 
 // It counts the goroutines of the process, so it does not run in parallel.
 func TestMultiplexedSessionsNeedNoGoroutineOrHeartbeat(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	const sessionCount = 20_000
 	service, receivedBytes := new(tickedService), new(atomic.Int64)
 	address := startServer(t, codec.V2, wireserver.Backend{Service: service}).address
 	goroutineCount := runtime.NumGoroutine()
-	multiplexer := dialMultiplexer(t, codec.V2, address, observeReads(func(count int) { receivedBytes.Add(int64(count)) }))
+	multiplexer := dialMultiplexer(t, codec.V2, address, observeReads(func(count int) {
+		receivedBytes.Add(int64(count))
+	}))
 	sessions := make([]*wire.Connection, sessionCount)
 	for index := range sessions {
 		sessions[index] = openMultiplexedSession(t, multiplexer, kv.Hello{Client: kv.ClientID(index)})
 		testsupport.RequireNoError(t, sessions[index].Send(&kv.SessionMessage{Report: &kv.Report{Active: true}}))
 	}
-	testsupport.WaitUntil(t, testTimeout, "each session has had a tick", func() bool { return service.tickCount.Load() >= sessionCount })
+	testsupport.WaitUntil(t, testTimeout, "each session has had a tick", func() bool {
+		return service.tickCount.Load() >= sessionCount
+	})
 	if size := receivedBytes.Load(); size > sessionCount/10 {
-		t.Errorf("%d active sessions without progress received %d bytes, expected only the connection's pongs", sessionCount, size)
+		t.Errorf("%d active sessions without progress received %d bytes, expected only the connection's pongs",
+			sessionCount, size)
 	}
 	// The server keeps up to 512 idle workers.
-	testsupport.WaitUntil(t, testTimeout, "the sessions have parked", func() bool { return runtime.NumGoroutine() < goroutineCount+600 })
+	testsupport.WaitUntil(t, testTimeout, "the sessions have parked", func() bool {
+		return runtime.NumGoroutine() < goroutineCount+600
+	})
 
 	service.progress.Store(7)
 	ctx := newContext(t)
@@ -299,10 +320,12 @@ func TestMultiplexedSessionsNeedNoGoroutineOrHeartbeat(t *testing.T) {
 		}
 	}
 	multiplexer.Close()
-	testsupport.WaitUntil(t, testTimeout, "the sessions are closed", func() bool { return service.openCount.Load() == 0 })
+	testsupport.WaitUntil(t, testTimeout, "the sessions are closed", func() bool {
+		return service.openCount.Load() == 0
+	})
 }
 
-func TestSilenceEndsAMultiplexedConnectionAtBothEnds(t *testing.T) {
+func TestIdleTimeEndsAMultiplexedConnectionAtBothEnds(t *testing.T) {
 	testsupport.SkipIfShort(t)
 	t.Parallel()
 	service := newMockService()
@@ -311,7 +334,7 @@ func TestSilenceEndsAMultiplexedConnectionAtBothEnds(t *testing.T) {
 	backend := receiveValue(t, service.sessions)
 	server.gate.SetBlocked(true)
 	receiveValue(t, session.Done())
-	requireErrorText(t, session.Err(), "has been silent")
+	requireErrorText(t, session.Err(), "has been unresponsive")
 	receiveValue(t, backend.closed)
 }
 
@@ -332,10 +355,11 @@ func BenchmarkMultiplexedCalls(b *testing.B) {
 		b.Run(format.String(), func(b *testing.B) {
 			var writeCount, startedCount atomic.Int64
 			address := startServer(b, format, wireserver.Backend{Service: new(tickedService)}).address
-			multiplexer := dialMultiplexer(b, format, address, func(ctx context.Context, address string) (net.Conn, error) {
-				conn, err := network.DialTCP(ctx, address)
-				return writeCounter{conn, &writeCount}, err
-			})
+			multiplexer := dialMultiplexer(b, format, address,
+				func(ctx context.Context, address string) (net.Conn, error) {
+					conn, err := network.DialTCP(ctx, address)
+					return writeCounter{conn, &writeCount}, err
+				})
 			request, start := newPut(make([]byte, 100)), time.Now()
 			var clients sync.WaitGroup
 			for range 1000 {

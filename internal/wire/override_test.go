@@ -35,7 +35,8 @@ func TestTakeoverByAnOlderOrchestratorDelaysLocks(t *testing.T) {
 			}},
 		})
 		transport := dialTransport(t, codec.V2, server.address)
-		writeFrame(t, transport, mux.Header{Type: mux.FrameOpen}, codec.V2.Append(nil, &mux.Opening{Version: test.caller}))
+		writeFrame(t, transport, mux.Header{Type: mux.FrameOpen},
+			codec.V2.Append(nil, &mux.Opening{Version: test.caller}))
 		writeFrame(t, transport, mux.Header{Type: mux.FrameRequest, Method: mux.MethodExecute, ID: 1},
 			codec.V2.Append(nil, &replication.Command{Transition: &test.transition}))
 		if longestTTL := receiveValue(t, longestTTLs); longestTTL != test.expected {

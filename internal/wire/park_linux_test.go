@@ -119,7 +119,8 @@ func startParkingFixture(t *testing.T, format codec.Format, useTLS bool) *parkin
 		policy.Credentials = securitytest.Issue(t, root, "node/east/new")
 		dial = securitytest.Issue(t, root, "client/east/app").WrapDialer(dial, anyNode)
 	}
-	listener, err := policy.Listen(network.ClassClient, "127.0.0.1:0", security.ProtocolGRPC, security.Identity{Role: security.RoleClient})
+	listener, err := policy.Listen(network.ClassClient, "127.0.0.1:0", security.ProtocolGRPC,
+		security.Identity{Role: security.RoleClient})
 	testsupport.RequireNoError(t, err)
 	ctx, cancel := context.WithCancel(t.Context())
 	f := &parkingFixture{t: t, cancel: cancel, served: make(chan struct{})}
@@ -132,7 +133,10 @@ func startParkingFixture(t *testing.T, format codec.Format, useTLS bool) *parkin
 	}()
 	t.Cleanup(f.stopServer)
 	for range unpolledSessionCount + polledSessionCount {
-		client := &parkingClient{connection: dialSession(t, format, listener.Addr().String(), dial), updates: make(chan *kv.Update, 1), result: make(chan error, 1)}
+		client := &parkingClient{
+			connection: dialSession(t, format, listener.Addr().String(), dial), updates: make(chan *kv.Update, 1),
+			result: make(chan error, 1),
+		}
 		client.receiveUntilParked()
 		f.clients = append(f.clients, client)
 	}
@@ -191,7 +195,8 @@ func (f *parkingFixture) waitUntilParked() {
 		f.exchangeUpdates()
 		stacks := make([]byte, 8<<20)
 		stacks = stacks[:runtime.Stack(stacks, true)]
-		readerCount, senderCount := bytes.Count(stacks, []byte(").readMessages(")), bytes.Count(stacks, []byte(").sendUpdates("))
+		readerCount, senderCount := bytes.Count(stacks, []byte(").readMessages(")),
+			bytes.Count(stacks, []byte(").sendUpdates("))
 		return readerCount > 0 && readerCount+senderCount <= 2*unpolledSessionCount+maxExtraCount
 	})
 }
@@ -204,6 +209,7 @@ func countDescriptors(t *testing.T) int {
 
 // This test is not parallel, because it counts the goroutines and descriptors of the process.
 func TestIdleSessionsParkAndReleaseTheirResources(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	for _, ending := range []struct {
 		name         string
 		endSessions  func(*parkingFixture)
@@ -226,10 +232,16 @@ func TestIdleSessionsParkAndReleaseTheirResources(t *testing.T) {
 					for _, client := range f.clients {
 						requireCode(t, receiveValue(t, client.result), ending.expectedCode)
 					}
-					testsupport.WaitUntil(t, testTimeout, "every backend session is closed", func() bool { return f.service.openCount.Load() == 0 })
-					testsupport.WaitUntil(t, testTimeout, "every socket is closed", func() bool { return countDescriptors(t) <= descriptorCount+maxExtraCount })
+					testsupport.WaitUntil(t, testTimeout, "every backend session is closed", func() bool {
+						return f.service.openCount.Load() == 0
+					})
+					testsupport.WaitUntil(t, testTimeout, "every socket is closed", func() bool {
+						return countDescriptors(t) <= descriptorCount+maxExtraCount
+					})
 					f.stopServer()
-					testsupport.WaitUntil(t, testTimeout, "every goroutine has ended", func() bool { return runtime.NumGoroutine() <= goroutineCount+maxExtraCount })
+					testsupport.WaitUntil(t, testTimeout, "every goroutine has ended", func() bool {
+						return runtime.NumGoroutine() <= goroutineCount+maxExtraCount
+					})
 				})
 			}
 		}

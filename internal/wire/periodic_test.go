@@ -60,7 +60,9 @@ func TestSessionAgeFollowsEach8KiBOfEvents(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		connection, session, _ := openSession(t, format, newMockService())
 		for index := range 4 {
-			session.updates <- &kv.Update{Watches: []kv.WatchEvents{{ID: 1, Events: []kv.Event{{KV: kv.KeyValue{Value: make([]byte, 4<<10)}}}}}}
+			session.updates <- &kv.Update{
+				Watches: []kv.WatchEvents{{ID: 1, Events: []kv.Event{{KV: kv.KeyValue{Value: make([]byte, 4<<10)}}}}},
+			}
 			update, err := connection.Receive(newContext(t))
 			testsupport.RequireNoError(t, err)
 			if (update.SessionAge > 0) != (index%2 == 1) {

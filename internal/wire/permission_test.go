@@ -35,7 +35,9 @@ func serveListener(t *testing.T, format codec.Format, listener net.Listener, bac
 	t.Cleanup(server.Wait)
 }
 
-func bindCall[Request, Response any](call func(*wire.EndpointClient, context.Context, *Request) (*Response, error), request *Request) func(context.Context, *wire.EndpointClient) error {
+func bindCall[Request, Response any](
+	call func(*wire.EndpointClient, context.Context, *Request) (*Response, error), request *Request,
+) func(context.Context, *wire.EndpointClient) error {
 	return func(ctx context.Context, client *wire.EndpointClient) error {
 		_, err := call(client, ctx, request)
 		return err
@@ -43,6 +45,7 @@ func bindCall[Request, Response any](call func(*wire.EndpointClient, context.Con
 }
 
 func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	type client = wire.EndpointClient
 	calls := map[string]func(context.Context, *client) error{
 		"Forward":       bindCall((*client).Forward, &replication.ForwardRequest{Request: newPut(nil)}),
@@ -51,7 +54,8 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 		"Execute": bindCall((*client).Execute, nil), "ReadChanges": bindCall((*client).ReadChanges, nil),
 		"Init":         bindCall((*client).Execute, &replication.Command{Init: &replication.InitCommand{Keyspace: 1}}),
 		"ApplyChanges": bindCall((*client).ApplyChanges, nil), "Acknowledge": bindCall((*client).Acknowledge, nil),
-		"ReadSeed": bindCall((*client).ReadSeed, nil), "StageSeed": bindCall((*client).StageSeed, nil), "Scan": bindCall((*client).Scan, nil),
+		"ReadSeed": bindCall((*client).ReadSeed, nil), "StageSeed": bindCall((*client).StageSeed, nil),
+		"Scan":       bindCall((*client).Scan, nil),
 		"ReadBackup": bindCall((*client).ReadBackup, nil), "Restore": bindCall((*client).Restore, nil),
 	}
 	permitted := map[string]string{
@@ -61,7 +65,8 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 		"orchestrator":    "Execute GetStatus Scan",
 		"operator/alice":  "GetStatus Init ReadBackup Restore",
 		"monitor/alerts":  "GetStatus",
-		"bridge/east/b1":  "Acknowledge ApplyChanges Confirm Execute Forward ForwardWrites GetStatus Init ReadBackup ReadChanges ReadSeed Restore Scan StageSeed session",
+		"bridge/east/b1": "Acknowledge ApplyChanges Confirm Execute Forward ForwardWrites GetStatus Init " +
+			"ReadBackup ReadChanges ReadSeed Restore Scan StageSeed session",
 	}
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		for identity, expected := range permitted {
@@ -78,19 +83,23 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 			var reached []string
 			var mutex sync.Mutex
 			service := newMockService()
-			serveListener(t, format, listener, wireserver.Backend{Service: service, Endpoint: mockEndpoint{func(_ context.Context, method string, request any) (any, error) {
-				if command, isCommand := request.(*replication.Command); isCommand && command.Init != nil {
-					method = "Init"
-				}
-				mutex.Lock()
-				defer mutex.Unlock()
-				reached = append(reached, method)
-				return nil, nil
-			}}})
+			serveListener(t, format, listener,
+				wireserver.Backend{Service: service,
+					Endpoint: mockEndpoint{func(_ context.Context, method string, request any) (any, error) {
+						if command, isCommand := request.(*replication.Command); isCommand && command.Init != nil {
+							method = "Init"
+						}
+						mutex.Lock()
+						defer mutex.Unlock()
+						reached = append(reached, method)
+						return nil, nil
+					}}})
 			address, dial := listener.Addr().String(), credentials.WrapDialer(network.DialTCP, anyNode)
 			checkResult := func(name string, err error) {
-				isDenied := err != nil && (isClosedUnanswered || strings.Contains(err.Error(), identity+" is not permitted to call"))
-				if isPermitted := slices.Contains(strings.Fields(expected), name); isPermitted && err != nil || !isPermitted && !isDenied {
+				isDenied := err != nil &&
+					(isClosedUnanswered || strings.Contains(err.Error(), identity+" is not permitted to call"))
+				if isPermitted := slices.Contains(strings.Fields(expected), name); isPermitted && err != nil ||
+					!isPermitted && !isDenied {
 					t.Errorf("%s by %s returned %v; expected it to be permitted: %t", name, identity, err, isPermitted)
 				}
 			}

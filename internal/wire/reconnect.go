@@ -102,7 +102,8 @@ func (r *reconnector) runAttempt(started *attempt, delay time.Duration) {
 	select {
 	case <-dialed:
 	case <-time.After(attemptTimeout):
-		r.finishAttempt(started, nil, kv.NewError(kv.CodeUnavailable, "cannot connect to %s within %s", r.address, attemptTimeout))
+		r.finishAttempt(started, nil,
+			kv.NewError(kv.CodeUnavailable, "cannot connect to %s within %s", r.address, attemptTimeout))
 		if !r.slowAttemptRunning.Swap(true) {
 			<-dialed
 			r.slowAttemptRunning.Store(false)

@@ -30,7 +30,8 @@ import (
 
 func TestOtherVersionIsIncompatible(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
-		server := startServer(t, codec.V1+codec.V2-format, wireserver.Backend{Service: newMockService(), Endpoint: newHoldingEndpoint(nil)})
+		server := startServer(t, codec.V1+codec.V2-format,
+			wireserver.Backend{Service: newMockService(), Endpoint: newHoldingEndpoint(nil)})
 		client := newEndpointClient(t, format, server.address, nil)
 		// Repetition covers the race between the refusal and the close that follows it.
 		for range 30 {
@@ -51,7 +52,8 @@ func TestStockGRPCClient(t *testing.T) {
 		server := startServer(t, format, wireserver.Backend{RegisterGRPC: func(server grpc.ServiceRegistrar) {
 			grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 		}})
-		client, err := grpc.NewClient("passthrough:///"+server.address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+		client, err := grpc.NewClient("passthrough:///"+server.address,
+			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
 		testsupport.RequireNoError(t, err)
 		defer client.Close()
 		expected := map[codec.Format]map[int]codes.Code{
@@ -59,7 +61,8 @@ func TestStockGRPCClient(t *testing.T) {
 			codec.V2: {0: codes.FailedPrecondition},
 		}
 		for size, code := range expected[format] {
-			_, err := grpc_health_v1.NewHealthClient(client).Check(newContext(t), &grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("x", size)})
+			_, err := grpc_health_v1.NewHealthClient(client).Check(newContext(t),
+				&grpc_health_v1.HealthCheckRequest{Service: strings.Repeat("x", size)})
 			if status.Code(err) != code {
 				t.Errorf("a request of %d bytes gave %v; expected %s", size, err, code)
 			}
@@ -81,6 +84,7 @@ func dialTransport(t *testing.T, format codec.Format, address string) mux.Transp
 
 // readRefusal returns the error in the server's FrameClose, once the server has closed the connection.
 func readRefusal(t *testing.T, format codec.Format, transport mux.Transport) error {
+	testsupport.SkipIfShort(t)
 	var refusal error
 	for {
 		frame, err := transport.ReadFrame()
@@ -97,33 +101,52 @@ func readRefusal(t *testing.T, format codec.Format, transport mux.Transport) err
 func TestViolationClosesOnlyItsConnection(t *testing.T) {
 	t.Parallel()
 	runForFormats(t, func(t *testing.T, format codec.Format) {
-		newFrame := func(frameType mux.FrameType, method mux.Method, id mux.CallID, remaining uint64, payload []byte) mux.Frame {
-			return mux.Frame{Header: mux.Header{Type: frameType, Method: method, ID: id}, Remaining: remaining, Payload: payload}
+		newFrame := func(frameType mux.FrameType, method mux.Method, id mux.CallID, remaining uint64,
+			payload []byte) mux.Frame {
+			return mux.Frame{
+				Header: mux.Header{Type: frameType, Method: method, ID: id}, Remaining: remaining, Payload: payload,
+			}
 		}
 		newRequests := func(count int, remaining uint64) (frames []mux.Frame) {
 			for i := range count {
-				frames = append(frames, newFrame(mux.FrameRequest, mux.MethodDo, mux.CallID(i+1), remaining, format.Append(nil, newPut(nil))))
+				frames = append(frames, newFrame(mux.FrameRequest, mux.MethodDo, mux.CallID(i+1), remaining,
+					format.Append(nil, newPut(nil))))
 			}
 			return frames
 		}
-		open := newFrame(mux.FrameOpen, 0, 0, 0, format.Append(nil, &mux.Opening{Hello: &kv.Hello{}, Version: version.Current}))
+		open := newFrame(mux.FrameOpen, 0, 0, 0,
+			format.Append(nil, &mux.Opening{Hello: &kv.Hello{}, Version: version.Current}))
 		garbage := bytes.Repeat([]byte{0xff}, 20)
 		cases := map[string]struct {
 			frames   []mux.Frame
 			trailer  []byte
 			expected kv.Code
 		}{
-			"oversized request":     {frames: newRequests(1, 2<<20), expected: kv.CodeRequestTooLarge},
-			"too many calls":        {frames: newRequests(4097, 0), expected: kv.CodeLimitExceeded},
-			"too many transfers":    {frames: newRequests(9, 10), expected: kv.CodeInvalidRequest},
-			"duplicate call":        {frames: append(newRequests(1, 0), newRequests(1, 0)...), expected: kv.CodeInvalidRequest},
-			"inconsistent fragment": {frames: append(newRequests(1, 1000), newRequests(1, 0)...), expected: kv.CodeInvalidRequest},
-			"second open":           {frames: []mux.Frame{open}, expected: kv.CodeInvalidRequest},
-			"unknown type":          {frames: []mux.Frame{newFrame(99, 0, 0, 0, nil)}, expected: kv.CodeInvalidRequest},
-			"unknown method":        {frames: []mux.Frame{newFrame(mux.FrameRequest, 99, 1, 0, nil)}, expected: kv.CodeInvalidRequest},
-			"replication call":      {frames: []mux.Frame{newFrame(mux.FrameRequest, mux.MethodStageSeed, 1, 0, nil)}, expected: kv.CodeInvalidRequest},
-			"invalid request":       {frames: []mux.Frame{newFrame(mux.FrameRequest, mux.MethodDo, 1, 0, garbage)}, expected: kv.CodeInvalidRequest},
-			"invalid message":       {frames: []mux.Frame{newFrame(mux.FrameSession, 0, 0, 0, garbage)}, expected: kv.CodeInvalidRequest},
+			"oversized request":  {frames: newRequests(1, 2<<20), expected: kv.CodeRequestTooLarge},
+			"too many calls":     {frames: newRequests(4097, 0), expected: kv.CodeLimitExceeded},
+			"too many transfers": {frames: newRequests(9, 10), expected: kv.CodeInvalidRequest},
+			"duplicate call": {
+				frames: append(newRequests(1, 0), newRequests(1, 0)...), expected: kv.CodeInvalidRequest,
+			},
+			"inconsistent fragment": {
+				frames: append(newRequests(1, 1000), newRequests(1, 0)...), expected: kv.CodeInvalidRequest,
+			},
+			"second open":  {frames: []mux.Frame{open}, expected: kv.CodeInvalidRequest},
+			"unknown type": {frames: []mux.Frame{newFrame(99, 0, 0, 0, nil)}, expected: kv.CodeInvalidRequest},
+			"unknown method": {
+				frames: []mux.Frame{newFrame(mux.FrameRequest, 99, 1, 0, nil)}, expected: kv.CodeInvalidRequest,
+			},
+			"replication call": {
+				frames:   []mux.Frame{newFrame(mux.FrameRequest, mux.MethodStageSeed, 1, 0, nil)},
+				expected: kv.CodeInvalidRequest,
+			},
+			"invalid request": {
+				frames:   []mux.Frame{newFrame(mux.FrameRequest, mux.MethodDo, 1, 0, garbage)},
+				expected: kv.CodeInvalidRequest,
+			},
+			"invalid message": {
+				frames: []mux.Frame{newFrame(mux.FrameSession, 0, 0, 0, garbage)}, expected: kv.CodeInvalidRequest,
+			},
 			"unearned credit": {frames: []mux.Frame{newFrame(mux.FrameCredit, 0, 0, 0, format.Append(nil, &struct {
 				Bytes int64 `field:"1"`
 			}{9}))}, expected: kv.CodeInvalidRequest},

@@ -20,26 +20,30 @@ func TestKernelQueuesLittleAheadOfAStatusPoll(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		getStatus := func(*replication.StatusRequest) *replication.Status { return &replication.Status{} }
 		go func() {
-			result <- wireserver.Serve(ctx, format, exposingListener{listener, accepted}, wireserver.Backend{Status: getStatus})
+			result <- wireserver.Serve(ctx, format, exposingListener{listener, accepted},
+				wireserver.Backend{Status: getStatus})
 		}()
 		conn, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
 		testsupport.RequireNoError(t, err)
 		dialed <- conn
-		client := newEndpointClient(t, format, listener.Addr().String(), func(context.Context, string) (net.Conn, error) {
-			select {
-			case conn := <-dialed:
-				return struct{ *net.TCPConn }{conn}, nil
-			default:
-				return nil, net.ErrClosed
-			}
-		})
+		client := newEndpointClient(t, format, listener.Addr().String(),
+			func(context.Context, string) (net.Conn, error) {
+				select {
+				case conn := <-dialed:
+					return struct{ *net.TCPConn }{conn}, nil
+				default:
+					return nil, net.ErrClosed
+				}
+			})
 		testsupport.WaitUntil(t, testTimeout, "the server answers", func() bool {
 			_, err := client.GetStatus(newContext(t), nil)
 			return err == nil
 		})
 		for end, conn := range map[string]*net.TCPConn{"caller": conn, "server": receiveValue(t, accepted)} {
-			if limit := getSocketOption(t, conn, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT); limit <= 0 || limit > 128<<10 {
-				t.Errorf("%v: the %s's TCP_NOTSENT_LOWAT is %d, expected a limit of at most 128 KiB", format, end, limit)
+			if limit := getSocketOption(t, conn, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT); limit <= 0 ||
+				limit > 128<<10 {
+				t.Errorf("%v: the %s's TCP_NOTSENT_LOWAT is %d, expected a limit of at most 128 KiB", format, end,
+					limit)
 			}
 		}
 		cancel()

@@ -45,7 +45,8 @@ func holdPuts(service *mockService, capacity int) <-chan context.Context {
 func TestServerSetsHelloAddress(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
 		_, session, _ := openSession(t, format, newMockService())
-		if hello := session.hello; hello.Client != 7 || hello.Group != "group" || !strings.HasPrefix(hello.Address, "127.0.0.1:") {
+		if hello := session.hello; hello.Client != 7 || hello.Group != "group" ||
+			!strings.HasPrefix(hello.Address, "127.0.0.1:") {
 			t.Fatalf("hello is %+v", hello)
 		}
 	})
@@ -78,7 +79,10 @@ func TestConcurrentCallsKeepTheirOwnData(t *testing.T) {
 
 func TestErrorsKeepTheirFields(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
-		expected := &kv.Error{Code: kv.CodeFenced, Message: "moved", CompactRevision: 3, Assignment: kv.Assignment{Cluster: "target", Epoch: 9}}
+		expected := &kv.Error{
+			Code: kv.CodeFenced, Message: "moved", CompactRevision: 3,
+			Assignment: kv.Assignment{Cluster: "target", Epoch: 9},
+		}
 		service := newMockService()
 		service.do = func(context.Context, *kv.Request) (*kv.Response, error) { return nil, expected }
 		connection, _, _ := openSession(t, format, service)
@@ -91,7 +95,8 @@ func TestErrorsKeepTheirFields(t *testing.T) {
 
 func TestOpenErrorReachesClient(t *testing.T) {
 	runForFormats(t, func(t *testing.T, format codec.Format) {
-		server := startServer(t, format, wireserver.Backend{Service: &mockService{openErr: kv.NewError(kv.CodeLimitExceeded, "too many sessions")}})
+		server := startServer(t, format,
+			wireserver.Backend{Service: &mockService{openErr: kv.NewError(kv.CodeLimitExceeded, "too many sessions")}})
 		_, err := wire.DialSession(newContext(t), format, server.address, kv.Hello{}, nil)
 		requireCode(t, err, kv.CodeLimitExceeded)
 	})
@@ -121,7 +126,9 @@ func TestSessionKeepsOrderAcrossSizesAndWindows(t *testing.T) {
 		var senders errgroup.Group
 		senders.Go(func() (err error) {
 			for i := 0; i < messageCount && err == nil; i++ {
-				err = connection.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{{Keys: kv.KeyRange{Key: getPattern(i)}}}})
+				err = connection.Send(&kv.SessionMessage{
+					Attach: []kv.WatchRequest{{Keys: kv.KeyRange{Key: getPattern(i)}}},
+				})
 			}
 			return err
 		})
@@ -228,7 +235,8 @@ func TestStalledPeerBlocksNoCallerPastItsContext(t *testing.T) {
 				calls.Go(func() {
 					ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 					defer cancel()
-					if _, err := connection.Do(ctx, newPut(make([]byte, size))); !errors.Is(err, context.DeadlineExceeded) {
+					if _, err := connection.Do(ctx, newPut(make([]byte, size))); !errors.Is(err,
+						context.DeadlineExceeded) {
 						t.Errorf("error is %v; expected context.DeadlineExceeded", err)
 					}
 				})
@@ -285,7 +293,8 @@ func TestSmallReplyOvertakesLargeMessages(t *testing.T) {
 		}
 		update, err := connection.Receive(newContext(t))
 		testsupport.RequireNoError(t, err)
-		if !bytes.Equal(getValue(receiveValue(t, largeResult)), large) || !bytes.Equal(update.Watches[0].Events[0].KV.Value, large) {
+		if !bytes.Equal(getValue(receiveValue(t, largeResult)), large) ||
+			!bytes.Equal(update.Watches[0].Events[0].KV.Value, large) {
 			t.Fatal("a large message was corrupted")
 		}
 	})

@@ -19,11 +19,13 @@ func TestRefusedStreamTakesNoInputOfOtherCalls(t *testing.T) {
 	server := startServer(t, codec.V1, wireserver.Backend{RegisterGRPC: func(server grpc.ServiceRegistrar) {
 		grpc_health_v1.RegisterHealthServer(server, health.NewServer())
 	}})
-	client, err := grpc.NewClient("passthrough:///"+server.address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	client, err := grpc.NewClient("passthrough:///"+server.address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
 	testsupport.RequireNoError(t, err)
 	defer client.Close()
 	ctx := newContext(t)
-	stream, err := client.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true, ClientStreams: true}, "/cutover.v1.Multiplexer/Connect")
+	stream, err := client.NewStream(ctx, &grpc.StreamDesc{ServerStreams: true, ClientStreams: true},
+		"/cutover.v1.Multiplexer/Connect")
 	testsupport.RequireNoError(t, err)
 	// Field 1 of a Batch is not an integer. The second message arrives while the server discards input.
 	for range 2 {

@@ -27,11 +27,13 @@ func requireErrorText(t *testing.T, err error, expected string) {
 
 func writeFrame(t *testing.T, transport mux.Transport, header mux.Header, payload []byte) {
 	t.Helper()
-	testsupport.RequireNoError(t, transport.Write(transport.AppendFrame(nil, mux.Frame{Header: header, Payload: payload})))
+	testsupport.RequireNoError(t,
+		transport.Write(transport.AppendFrame(nil, mux.Frame{Header: header, Payload: payload})))
 }
 
 func TestFirstReleaseCannotReplicate(t *testing.T) {
-	transport := dialTransport(t, codec.V1, startServer(t, codec.V1, wireserver.Backend{Endpoint: newHoldingEndpoint(nil)}).address)
+	transport := dialTransport(t, codec.V1,
+		startServer(t, codec.V1, wireserver.Backend{Endpoint: newHoldingEndpoint(nil)}).address)
 	writeFrame(t, transport, mux.Header{Type: mux.FrameOpen}, nil)
 	err := readRefusal(t, codec.V1, transport)
 	requireCode(t, err, kv.CodeIncompatible)
@@ -74,7 +76,8 @@ func TestOlderBridgeLosesItsOpenConnection(t *testing.T) {
 }
 
 func TestSessionOfFirstReleaseIsRefused(t *testing.T) {
-	transport := dialTransport(t, codec.V1, startServer(t, codec.V1, wireserver.Backend{Service: newMockService()}).address)
+	transport := dialTransport(t, codec.V1,
+		startServer(t, codec.V1, wireserver.Backend{Service: newMockService()}).address)
 	writeFrame(t, transport, mux.Header{Type: mux.FrameOpen}, codec.V1.Append(nil, &mux.Opening{Hello: &kv.Hello{}}))
 	err := readRefusal(t, codec.V1, transport)
 	requireCode(t, err, kv.CodeIncompatible)
@@ -103,7 +106,8 @@ func startAcceptingServer(t *testing.T, accepted mux.Acceptance) string {
 
 func TestServerBelowTheOldestVersionIsRefused(t *testing.T) {
 	for _, old := range []version.Number{0, version.Oldest - 1} {
-		_, err := wire.DialSession(newContext(t), codec.V2, startAcceptingServer(t, mux.Acceptance{Version: old}), kv.Hello{}, nil)
+		_, err := wire.DialSession(newContext(t), codec.V2, startAcceptingServer(t, mux.Acceptance{Version: old}),
+			kv.Hello{}, nil)
 		requireCode(t, err, kv.CodeIncompatible)
 		requireErrorText(t, err, "upgrade it")
 	}

@@ -1,5 +1,3 @@
-// Package wire calls kv.Service and replication.Endpoint in either protocol version. Package wireserver serves them.
-// Transport failures have kv.CodeUnavailable; a peer of the other version gives kv.CodeIncompatible.
 package wire
 
 import (
@@ -22,7 +20,9 @@ var _ kv.Session = (*Connection)(nil)
 
 // DialSession opens a session on the node at address. ctx bounds only this call.
 // A nil dial means socket.DialTCP.
-func DialSession(ctx context.Context, format codec.Format, address string, hello kv.Hello, dial socket.DialFunc) (*Connection, error) {
+func DialSession(
+	ctx context.Context, format codec.Format, address string, hello kv.Hello, dial socket.DialFunc,
+) (*Connection, error) {
 	client, err := dialClient(ctx, format, address, &hello, dial)
 	if err != nil {
 		return nil, err
@@ -36,7 +36,9 @@ func (c *Connection) Do(ctx context.Context, request *kv.Request) (*kv.Response,
 }
 
 // DoUntil is Do with the cancelled channel of mux.Client.Call.
-func (c *Connection) DoUntil(ctx context.Context, cancelled <-chan struct{}, request *kv.Request) (*kv.Response, error) {
+func (c *Connection) DoUntil(
+	ctx context.Context, cancelled <-chan struct{}, request *kv.Request,
+) (*kv.Response, error) {
 	method := mux.MethodDo
 	if request.Renew != nil {
 		method = mux.MethodRenew
@@ -79,7 +81,9 @@ func (c *Connection) Done() <-chan struct{} { return c.client.Done() }
 // Err returns why the connection ended, or nil if it has not.
 func (c *Connection) Err() error { return c.client.Err() }
 
-func callMethod[Response any](ctx context.Context, cancelled <-chan struct{}, client *mux.Client, method mux.Method, request any) (*Response, error) {
+func callMethod[Response any](
+	ctx context.Context, cancelled <-chan struct{}, client *mux.Client, method mux.Method, request any,
+) (*Response, error) {
 	response := new(Response)
 	if err := client.Call(ctx, cancelled, method, request, response); err != nil {
 		return nil, err
@@ -88,7 +92,9 @@ func callMethod[Response any](ctx context.Context, cancelled <-chan struct{}, cl
 }
 
 // dialClient returns ctx's error or a *kv.Error if it fails.
-func dialClient(ctx context.Context, format codec.Format, address string, hello *kv.Hello, dial socket.DialFunc) (*mux.Client, error) {
+func dialClient(
+	ctx context.Context, format codec.Format, address string, hello *kv.Hello, dial socket.DialFunc,
+) (*mux.Client, error) {
 	transport, err := dialTransport(ctx, format, address, hello != nil, dial)
 	if err != nil {
 		return nil, err
@@ -103,7 +109,9 @@ func checkFormat(format codec.Format) error {
 	return nil
 }
 
-func dialTransport(ctx context.Context, format codec.Format, address string, isClient bool, dial socket.DialFunc) (mux.Transport, error) {
+func dialTransport(
+	ctx context.Context, format codec.Format, address string, isClient bool, dial socket.DialFunc,
+) (mux.Transport, error) {
 	if err := checkFormat(format); err != nil {
 		return nil, err
 	}
@@ -112,7 +120,8 @@ func dialTransport(ctx context.Context, format codec.Format, address string, isC
 	}
 	conn, err := dial(ctx, address)
 	if err != nil {
-		return nil, cmp.Or(ctx.Err(), error(kv.NewError(kv.ConvertError(err).Code, "cannot connect to %s: %v", address, err)))
+		return nil, cmp.Or(ctx.Err(),
+			error(kv.NewError(kv.ConvertError(err).Code, "cannot connect to %s: %v", address, err)))
 	}
 	if isClient {
 		socket.MarkClient(conn)

@@ -22,14 +22,14 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
-	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 var (
 	firstSeed  = flag.Uint64("audit-seed", 1, "seed of the first run")
 	runCount   = flag.Uint64("audit-runs", 2, "number of runs, with consecutive seeds")
-	binaryPath = flag.String("audit-binary", "", "absolute path of the cutover binary to test, instead of a build of this tree")
+	binaryPath = flag.String("audit-binary", "",
+		"absolute path of the cutover binary to test, instead of a build of this tree")
 
 	groups       = []string{"group_1", "group_2"}
 	stepSeed     = core.Step{Action: core.ActionSeed}
@@ -52,6 +52,7 @@ type auditRun struct {
 	t      *testing.T
 	seed   uint64
 	binary string
+	setup  setup
 	// certsDirectory is empty without TLS.
 	certsDirectory string
 	planPath       string
@@ -95,13 +96,23 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 }
 
+// reportViolations reports the first violations of each rule.
 func (r *auditRun) reportViolations(violations []violation) {
-	for _, found := range violations[:min(20, len(violations))] {
-		r.t.Errorf("%s (of %d violations): %s", found.rule, len(violations), found.detail)
+	const maxCountPerRule = 5
+	counts := map[string]int{}
+	for _, found := range violations {
+		counts[found.rule]++
+		if counts[found.rule] <= maxCountPerRule {
+			r.t.Errorf("%s: %s", found.rule, found.detail)
+		}
+	}
+	if len(violations) > 0 {
+		r.t.Errorf("violations by rule: %v", counts)
 	}
 }
 
-// The seed selects the variants of a run, so that seeds 1 and 2 have each both ways. If no etcd client lists the source, a cut link can cause a detach.
+// The seed selects the variants of a run, so that seeds 1 and 2 have each both ways. If no etcd client lists the
+// source, a cut link can cause a detach.
 func (r *auditRun) listsSource() bool { return r.seed%2 == 1 }
 func (r *auditRun) usesTLS() bool     { return r.seed%4 >= 2 }
 func (r *auditRun) losesSource() bool { return r.seed%5 == 2 || r.seed%5 == 3 }
@@ -129,14 +140,21 @@ func (r *auditRun) startTopology() {
 			r.requireSuccess(os.RemoveAll(directory))
 			return
 		}
-		r.t.Logf("the run began at %s; its logs and record.json are in %s", r.recorder.startedAt.Format(time.RFC3339Nano), directory)
+		r.t.Logf("the run began at %s; its logs and record.json are in %s",
+			r.recorder.startedAt.Format(time.RFC3339Nano), directory)
 		data, err := json.Marshal(&r.recorder.record)
 		r.requireSuccess(err)
 		r.requireSuccess(os.WriteFile(filepath.Join(directory, "record.json"), data, 0o600))
 	})
 	// The gates are wide, so that steps run during faults.
-	settings := plan.Settings{Gates: plan.Gates{MaxLag: new(time.Second), MaxErrorRate: new(1e6), MaxLeaseExpiryRate: new(1e6)}}
-	r.testbed, err = testbed.Start(testbed.Config{Binary: r.binary, Directory: directory, SiteCount: 1, Groups: groups, Settings: settings, TLS: r.usesTLS()}, func(err error) { r.t.Error(err) })
+	settings := plan.Settings{
+		Gates: plan.Gates{MaxLag: new(time.Second), MaxErrorRate: new(1e6), MaxLeaseExpiryRate: new(1e6)},
+	}
+	config := testbed.Config{
+		Binary: r.binary, Directory: directory, SiteCount: 1, Groups: groups, Settings: settings, TLS: r.usesTLS(),
+	}
+	r.applySetup(&config)
+	r.testbed, err = testbed.Start(config, func(err error) { r.t.Error(err) })
 	r.requireSuccess(err)
 	r.planPath = filepath.Join(directory, testbed.PlanFile)
 	var operator *security.Credentials
@@ -175,7 +193,8 @@ func (r *auditRun) recordMigration(bridgeRestarts []func(context.Context) error)
 	for _, a := range r.actors {
 		startWatch(func(ctx context.Context, _ *rand.Rand) { a.followRevisions(ctx) })
 		for _, run := range []func(context.Context, *rand.Rand){
-			a.runRequests, a.runRequests, a.runReads, a.runRangeReads, a.runShortWatches, a.runLocks, a.runTryLocks, a.runElections, a.runObservers, a.runShortLeases,
+			a.runRequests, a.runRequests, a.runReads, a.runRangeReads, a.runShortWatches, a.runLocks, a.runTryLocks,
+			a.runElections, a.runObservers, a.runShortLeases,
 		} {
 			startLoad(run)
 		}
@@ -193,8 +212,12 @@ func (r *auditRun) recordMigration(bridgeRestarts []func(context.Context) error)
 		startFaults(func(ctx context.Context, random *rand.Rand) { r.runFaults(ctx, random, damagesDisks) })
 	}
 
-	moves := []core.Step{stepMoveAll, stepMoveAll, {Action: core.ActionMove, Group: groups[0]}, {Action: core.ActionVerify}}
-	returns := []core.Step{stepRollback, stepRollback, {Action: core.ActionRollback, Group: groups[0]}, {Action: core.ActionCancel}}
+	moves := []core.Step{
+		stepMoveAll, stepMoveAll, {Action: core.ActionMove, Group: groups[0]}, {Action: core.ActionVerify},
+	}
+	returns := []core.Step{
+		stepRollback, stepRollback, {Action: core.ActionRollback, Group: groups[0]}, {Action: core.ActionCancel},
+	}
 	for end := time.Now().Add(cycleDuration); time.Now().Before(end); {
 		r.completeSteps(ctx, stepSeed, moves[random.IntN(len(moves))], stepPromote)
 		sleepFor(ctx, drawDuration(random, 3*time.Second))
@@ -219,8 +242,11 @@ func (r *auditRun) recordMigration(bridgeRestarts []func(context.Context) error)
 	r.recordFinalState(ctx)
 }
 
-// migrateWithoutFaults migrates and rolls back while the bridges are restarted one at a time. No call of any client may fail.
-func (r *auditRun) migrateWithoutFaults(ctx context.Context, random *rand.Rand, bridgeRestarts []func(context.Context) error) {
+// migrateWithoutFaults migrates and rolls back while the bridges are restarted one at a time. No call of any client may
+// fail.
+func (r *auditRun) migrateWithoutFaults(
+	ctx context.Context, random *rand.Rand, bridgeRestarts []func(context.Context) error,
+) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	r.completeSteps(ctx, stepSeed)
@@ -250,7 +276,8 @@ func (r *auditRun) getWatchedRevision() int64 {
 func (r *auditRun) runCompactions(ctx context.Context, random *rand.Rand) {
 	for ; ctx.Err() == nil; sleepFor(ctx, drawDuration(random, 8*time.Second)) {
 		compaction := compactionRecord{Revision: r.getWatchedRevision(), Start: r.recorder.getTime()}
-		err := r.actors[0].driver.(libraryDriver).Compact(ctx, kv.Revision(compaction.Revision)) // A repeated revision is an error.
+		// A repeated revision is an error.
+		err := r.actors[0].driver.compactHistory(ctx, compaction.Revision)
 		compaction.End, compaction.IsAcknowledged = r.recorder.getTime(), err == nil
 		r.recorder.updateRecord(func(r *record) { r.Compactions = append(r.Compactions, compaction) })
 	}
@@ -270,7 +297,8 @@ func (r *auditRun) recordFinalState(ctx context.Context) {
 	}
 	for _, a := range r.actors {
 		waitUntil(a.name+" can write", func() bool {
-			return a.recordOperation(operation{Kind: kindPut, Key: dataPrefix + a.name, Value: a.createValue(0)}, 0).HadEffect
+			return a.recordOperation(operation{Kind: kindPut, Key: dataPrefix + a.name, Value: a.createValue(0)},
+				0).HadEffect
 		})
 	}
 	var final operation
@@ -289,7 +317,8 @@ func (r *auditRun) recordFinalState(ctx context.Context) {
 			r.AuditLog = append(r.AuditLog, stepResult{decision.Step, string(decision.Outcome), decision.Identity})
 		})
 		if decision.Outcome == core.OutcomeDecided {
-			r.t.Logf("decision at %.1fs: %s: %s", decision.Time.Sub(r.recorder.startedAt).Seconds(), decision.Step, decision.Message)
+			r.t.Logf("decision at %.1fs: %s: %s", decision.Time.Sub(r.recorder.startedAt).Seconds(), decision.Step,
+				decision.Message)
 		}
 	}
 }

@@ -21,19 +21,34 @@ import (
 	"github.com/zorvanne/cutover/internal/plan"
 )
 
-const operatorIdentity = "operator/default"
+const (
+	operatorIdentity                  = "operator/default"
+	gatewayActorCount, etcdActorCount = 10, 6
+	defaultWindowBytes                = 1<<16 - 1
+)
 
 func (r *auditRun) createActor(name string) *actor {
-	return &actor{name: name, gate: &connectionGate{}, recorder: r.recorder}
+	a := &actor{name: name, gate: &connectionGate{}, recorder: r.recorder, shortestTTL: raisedTTL}
+	if r.setup.isEtcd() {
+		// etcd does not raise raisedTTL, and each fault of the bridges that outlasts a TTL costs a seed.
+		a.shortestTTL = shortTTL
+	}
+	return a
 }
 
 func (r *auditRun) getClientIdentity() string { return "client/" + r.getSite().Name + "/default" }
 
 func (r *auditRun) connectLibrary(a *actor, group string, clusters ...plan.Cluster) (disconnect func()) {
-	config := client.Config{Group: group, Dial: a.gate.dialAddress}
+	config := client.Config{Group: group}
 	for _, cluster := range clusters {
-		config.Clusters = append(config.Clusters, client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints, Name: cluster.Name})
+		config.Clusters = append(config.Clusters,
+			client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints, Name: cluster.Name})
 	}
+	return r.connectLibraryWithConfig(a, config)
+}
+
+func (r *auditRun) connectLibraryWithConfig(a *actor, config client.Config) (disconnect func()) {
+	config.Dial = a.gate.dialAddress
 	if r.usesTLS() {
 		var err error
 		config.Credentials, err = client.LoadCredentials(filepath.Join(r.certsDirectory, r.getClientIdentity()))
@@ -69,7 +84,7 @@ func (r *auditRun) createStockConfig(endpoints []string) clientv3.Config {
 }
 
 func (r *auditRun) connectStock(a *actor, config clientv3.Config) (disconnect func()) {
-	config.DialOptions = []grpc.DialOption{grpc.WithContextDialer(a.gate.dialAddress)}
+	config.DialOptions = append(config.DialOptions, grpc.WithContextDialer(a.gate.dialAddress))
 	stock, err := clientv3.New(config)
 	r.requireSuccess(err)
 	a.driver, a.localReadKind = stockDriver{stock}, kindSerializableRead
@@ -85,8 +100,24 @@ func (r *auditRun) listStockEndpoints() []string {
 
 // connectActors gives each client a lease of keptTTL, which it keeps renewing.
 func (r *auditRun) connectActors(keptTTL time.Duration) {
+	if r.setup == setupDirect {
+		r.connectDirectActors()
+	} else {
+		r.connectGatewayActors()
+	}
 	ctx, cancel := context.WithTimeout(r.t.Context(), progressTimeout)
 	defer cancel()
+	for index := range fillerKeyCount {
+		put := operation{Kind: kindPut, Key: fmt.Sprint("/filler/", index), Value: markPadding("", fillerValueBytes)}
+		r.requireSuccess(r.actors[0].driver.executeOperation(ctx, &put))
+		r.recorder.record.FirstRevision = put.Revision + 1
+	}
+	for _, a := range r.actors {
+		r.requireSuccess(a.createLongLease(ctx, keptTTL))
+	}
+}
+
+func (r *auditRun) connectDirectActors() {
 	site := r.getSite()
 	for index := range libraryCount {
 		a := r.createActor(fmt.Sprint("library-", index))
@@ -107,13 +138,41 @@ func (r *auditRun) connectActors(keptTTL time.Duration) {
 	for _, a := range []*actor{r.actors[libraryCount-1], r.actors[libraryCount+stockCount-1]} {
 		a.name, a.isStalled = "stalled_"+a.name, true
 	}
-	for index := range fillerKeyCount {
-		revision, err := r.actors[0].driver.(libraryDriver).Put(ctx, fmt.Sprint("/filler/", index), make([]byte, fillerValueBytes))
-		r.requireSuccess(err)
-		r.recorder.record.FirstRevision = int64(revision) + 1
+}
+
+// connectGatewayActors connects clients that list only the gateways. One library client uses their v1 protocol, and
+// every other etcd client has HTTP/2's smallest windows.
+func (r *auditRun) connectGatewayActors() {
+	gateways := r.getSite().ListGateways()
+	actorCount := gatewayActorCount
+	if r.setup.isEtcd() {
+		actorCount = etcdActorCount
 	}
-	for _, a := range r.actors {
-		r.requireSuccess(a.createLongLease(ctx, keptTTL))
+	for index := range actorCount {
+		var a *actor
+		if index%2 == 0 && !r.setup.isEtcd() {
+			config := client.Config{Group: groups[index/2%len(groups)], Gateways: gateways}
+			if index == 2 {
+				config.Gateways, config.DisableDiscovery = nil, true
+				config.Clusters = []client.Cluster{{Protocol: "v1", Endpoints: gateways}}
+			}
+			a = r.createActor(fmt.Sprint("library-", index))
+			r.t.Cleanup(r.connectLibraryWithConfig(a, config))
+		} else {
+			config := r.createStockConfig(gateways)
+			if index%4 == 1 {
+				config.DialOptions = []grpc.DialOption{
+					grpc.WithStaticStreamWindowSize(defaultWindowBytes),
+					grpc.WithStaticConnWindowSize(defaultWindowBytes),
+				}
+			}
+			a = r.createActor(fmt.Sprint("stock-", index))
+			r.t.Cleanup(r.connectStock(a, config))
+		}
+		if index == actorCount-1 || a.isLibrary && index == actorCount-2 {
+			a.name, a.isStalled = "stalled_"+a.name, true
+		}
+		r.actors = append(r.actors, a)
 	}
 }
 
@@ -126,7 +185,8 @@ func (r *auditRun) startUnauthorizedClients() (stop func()) {
 	var disconnects []func()
 	for _, name := range []string{"anonymous", "operator"} {
 		a, config := r.createActor(name), r.createStockConfig(r.listStockEndpoints())
-		if config.TLS = r.loadTLSConfig(operatorIdentity); name == "anonymous" {
+		config.TLS = r.loadTLSConfig(operatorIdentity)
+		if name == "anonymous" {
 			config.TLS.Certificates = nil
 		}
 		disconnects = append(disconnects, r.connectStock(a, config))

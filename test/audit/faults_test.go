@@ -24,7 +24,8 @@ const maxFaultDuration = 2500 * time.Millisecond
 
 // runFaults injects one fault after another. Two of these loops run at once, and only one damages disks.
 func (r *auditRun) runFaults(ctx context.Context, random *rand.Rand, damagesDisks bool) {
-	for sleepFor(ctx, drawDuration(random, 3*time.Second)); ctx.Err() == nil; sleepFor(ctx, drawDuration(random, 4*time.Second)) {
+	for sleepFor(ctx, drawDuration(random, 3*time.Second)); ctx.Err() == nil; sleepFor(ctx,
+		drawDuration(random, 4*time.Second)) {
 		r.faultMutex.RLock()
 		duration := drawDuration(random, maxFaultDuration)
 		if damagesDisks && random.IntN(3) == 0 {
@@ -38,7 +39,8 @@ func (r *auditRun) runFaults(ctx context.Context, random *rand.Rand, damagesDisk
 
 func (r *auditRun) interruptProcesses(ctx context.Context, random *rand.Rand, duration time.Duration) {
 	targets := []string{
-		scenario.TargetOldLeader, scenario.TargetOldLeader, scenario.TargetOldFollower, scenario.TargetNewLeader, scenario.TargetNewLeader,
+		scenario.TargetOldLeader, scenario.TargetOldLeader, scenario.TargetOldFollower, scenario.TargetNewLeader,
+		scenario.TargetNewLeader,
 		scenario.TargetNewFollower, scenario.TargetOrchestrator, scenario.TargetMirror, scenario.TargetMirror,
 		scenario.TargetClusterLink, scenario.TargetClusterLink, scenario.TargetOldCluster, scenario.TargetNewCluster,
 	}
@@ -70,7 +72,8 @@ func (r *auditRun) interruptProcesses(ctx context.Context, random *rand.Rand, du
 // damageDisk stays within the documented assumptions: in each Raft group it empties or
 // corrupts only a fixed minority, or in every third run restores old copies of one node.
 func (r *auditRun) damageDisk(random *rand.Rand, duration time.Duration) {
-	replicas := r.testbed.Select(0, []testbed.Role{testbed.RoleSource, testbed.RoleTarget, testbed.RoleOrchestrator}[random.IntN(3)])
+	replicas := r.testbed.Select(0,
+		[]testbed.Role{testbed.RoleSource, testbed.RoleTarget, testbed.RoleOrchestrator}[random.IntN(3)])
 	offset := random.IntN(len(replicas) / 2)
 	action, processes := "erase", testbed.Processes{replicas[(int(r.seed%15)+offset)%len(replicas)]}
 	damage := processes.EraseDisks
@@ -109,7 +112,7 @@ func (r *auditRun) destroyTarget(ctx context.Context, random *rand.Rand) {
 	nodes := r.testbed.Select(0, testbed.RoleTarget)
 	restart := nodes.Kill()
 	heal()
-	if latest := r.getTargetConfiguration(); latest.Mode == replication.ModeSync {
+	if latest := r.getLatestConfiguration(testbed.RoleTarget); latest.Mode == replication.ModeSync {
 		r.logEvent("fault: destroy the target at epoch %d", latest.Epoch)
 		r.requireSuccess(nodes.EraseDisks())
 	}
@@ -119,8 +122,8 @@ func (r *auditRun) destroyTarget(ctx context.Context, random *rand.Rand) {
 	r.requireSuccess(r.retrySteps(ctx, progressTimeout, stepRollback))
 }
 
-func (r *auditRun) getTargetConfiguration() (latest replication.Configuration) {
-	for _, node := range r.monitor.Sites[0].Target.GetView().Nodes {
+func (r *auditRun) getLatestConfiguration(role testbed.Role) (latest replication.Configuration) {
+	for _, node := range r.monitor.Sites[0].GetView(role).Nodes {
 		if node.Status != nil && node.Status.Control.Configuration.Epoch > latest.Epoch {
 			latest = node.Status.Control.Configuration
 		}
@@ -134,20 +137,22 @@ func (r *auditRun) loseSource(ctx context.Context, random *rand.Rand) {
 	r.faultMutex.Lock()
 	defer r.faultMutex.Unlock()
 	r.requireSuccess(r.monitor.WaitUntilReady(ctx))
-	r.requireSuccess(r.retrySteps(ctx, progressTimeout, stepSeed, core.Step{Action: core.ActionRollback, Group: groups[1]}, stepPromote))
+	r.requireSuccess(r.retrySteps(ctx, progressTimeout, stepSeed,
+		core.Step{Action: core.ActionRollback, Group: groups[1]}, stepPromote))
 	sleepFor(ctx, drawDuration(random, time.Second))
 	defer r.recorder.beginFault(true)()
 	nodes := r.testbed.Select(0, testbed.RoleSource)
 	defer nodes.Terminate()
-	isSilent := random.IntN(2) == 0
-	r.logEvent("fault: lose the source, silently: %t", isSilent)
-	if isSilent {
+	isUnresponsive := random.IntN(2) == 0
+	r.logEvent("fault: lose the source, silently: %t", isUnresponsive)
+	if isUnresponsive {
 		nodes.Pause()
 	} else {
 		nodes.Terminate()
 	}
 	r.requireSuccess(testbed.WaitUntil(ctx, progressTimeout, func(context.Context) error {
-		if latest := r.getTargetConfiguration(); latest.Primary != r.getSite().Target.Name || latest.Mode != replication.ModeAsync {
+		if latest := r.getLatestConfiguration(testbed.RoleTarget); latest.Primary != r.getSite().Target.Name ||
+			latest.Mode != replication.ModeAsync {
 			return fmt.Errorf("the target has configuration %+v, expected a detach", latest)
 		}
 		return nil
@@ -159,7 +164,9 @@ func (r *auditRun) loseSource(ctx context.Context, random *rand.Rand) {
 func (r *auditRun) replaceBridge(index int) (restart func(context.Context) error) {
 	process := r.testbed.Select(0, testbed.RoleBridge)[index]
 	startInTestbed := testbed.Processes{process}.Kill()
-	child, err := testbed.StartChild(r.binary, process.Arguments, process.LogPath, func(output io.Reader) { _, _ = io.Copy(io.Discard, output) })
+	child, err := testbed.StartChild(r.binary, process.Arguments, process.LogPath, func(output io.Reader) {
+		_, _ = io.Copy(io.Discard, output)
+	})
 	r.requireSuccess(err)
 	r.t.Cleanup(child.Kill)
 	return func(ctx context.Context) error {
@@ -183,7 +190,8 @@ func (r *auditRun) replaceBridge(index int) (restart func(context.Context) error
 type connectionGate struct {
 	dialer       net.Dialer
 	stalledUntil atomic.Pointer[time.Time]
-	// losesReplies lets requests pass. A connection that receives anything meanwhile is silent, and breaks afterwards.
+	// losesReplies lets requests pass. A connection that receives anything meanwhile is unresponsive, and breaks
+	// afterwards.
 	losesReplies atomic.Bool
 }
 

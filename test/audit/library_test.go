@@ -13,7 +13,8 @@ import (
 )
 
 type executor interface {
-	// executeOperation sends o and fills in Revision, HadEffect and Entries, or after an error the Outcome if it is known.
+	// executeOperation sends o and fills in Revision, HadEffect and Entries, or after an error the Outcome if it is
+	// known.
 	executeOperation(ctx context.Context, o *operation) error
 }
 
@@ -24,7 +25,9 @@ type driver interface {
 	// It replaces a StartRevision of 0, and then calls onStart.
 	runWatch(ctx context.Context, watch *watchRecord, onStart func(), deliver func([]entry))
 	grantLease(ctx context.Context, ttl time.Duration) (int64, error)
+	// renewLease returns kv.ErrLeaseNotFound if the lease has ended.
 	renewLease(ctx context.Context, id int64) error
+	compactHistory(ctx context.Context, revision int64) error
 	// keepLease grants a lease that the client renews until it is closed.
 	keepLease(ctx context.Context, ttl time.Duration) (int64, error)
 	// createContender grants a lease, which the client renews, for the lock or election called name.
@@ -52,7 +55,11 @@ func convertLibraryEntry(keyValue *kv.KeyValue) entry {
 	if keyValue == nil {
 		return entry{}
 	}
-	return entry{string(keyValue.Key), string(keyValue.Value), int64(keyValue.CreateRevision), int64(keyValue.ModRevision), keyValue.Version}
+	return entry{
+		string(keyValue.Key), removePadding(keyValue.Value), int64(keyValue.CreateRevision),
+		int64(keyValue.ModRevision),
+		keyValue.Version,
+	}
 }
 
 func convertLibraryEntries(keyValues []kv.KeyValue) (entries []entry) {
@@ -86,6 +93,8 @@ func (d libraryDriver) executeOperation(ctx context.Context, o *operation) (err 
 		o.Outcome = outcomeCompacted
 	case errors.Is(err, kv.ErrFutureRevision):
 		o.Outcome = outcomeFutureRevision
+	case errors.Is(err, kv.ErrLeaseNotFound) && !errors.Is(err, kv.ErrUnknownOutcome):
+		o.Outcome = outcomeLeaseNotFound
 	case !o.isRead() && !errors.Is(err, kv.ErrUnknownOutcome):
 		o.Outcome = outcomeRejected
 	}
@@ -107,26 +116,52 @@ func (d libraryDriver) readRange(ctx context.Context, o *operation) (kv.Revision
 }
 
 func (d libraryDriver) executeRequest(ctx context.Context, o *operation) (kv.Revision, error) {
-	op := kv.Op{Put: &kv.PutRequest{Key: []byte(o.Key), Value: []byte(o.Value), Lease: kv.LeaseID(o.Lease), ReturnPrevious: o.Kind == kindTransaction}}
+	op := kv.Op{
+		Put: &kv.PutRequest{
+			Key: []byte(o.Key), Value: []byte(addPadding(o.Value)), Lease: kv.LeaseID(o.Lease),
+			ReturnPrevious: o.Kind == kindTransaction,
+		},
+	}
 	read := kv.Op{Range: &kv.RangeRequest{Keys: kv.Prefix(o.Key)}}
 	switch o.Kind {
 	case kindCompareAndSwap:
-		op = kv.Op{Txn: &kv.TxnRequest{If: []kv.Compare{{Keys: kv.SingleKey(o.Key), Field: kv.FieldModRevision, Number: o.ExpectedRevision}}, Then: []kv.Op{op}}}
+		op = kv.Op{
+			Txn: &kv.TxnRequest{
+				If:   []kv.Compare{{Keys: kv.SingleKey(o.Key), Field: kv.FieldModRevision, Number: o.ExpectedRevision}},
+				Then: []kv.Op{op},
+			},
+		}
 	case kindGuardedPut:
-		op = kv.Op{Txn: &kv.TxnRequest{If: []kv.Compare{{Keys: kv.SingleKey(o.GuardKey), Field: kv.FieldCreateRevision, Number: o.ExpectedRevision}}, Then: []kv.Op{op}}}
+		op = kv.Op{
+			Txn: &kv.TxnRequest{
+				If: []kv.Compare{
+					{Keys: kv.SingleKey(o.GuardKey), Field: kv.FieldCreateRevision, Number: o.ExpectedRevision},
+				}, Then: []kv.Op{op},
+			},
+		}
 	case kindTransaction:
-		op = kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{op, {Put: &kv.PutRequest{Key: []byte(o.Key + copySuffix), Value: []byte(o.Value + copySuffix)}}, read}}}
+		op = kv.Op{
+			Txn: &kv.TxnRequest{
+				Then: []kv.Op{
+					op, {Put: &kv.PutRequest{Key: []byte(o.Key + copySuffix), Value: []byte(o.Value + copySuffix)}},
+					read,
+				},
+			},
+		}
 	case kindDelete:
 		op = kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey(o.Key)}}
 	case kindRead, kindMonotonicRead:
 		op = read
+	case kindKeyRead:
+		op = kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey(o.Key)}}
 	}
 	response, err := d.Do(ctx, &kv.Request{Op: op, Monotonic: o.Kind == kindMonotonicRead})
 	if err != nil {
 		return 0, err
 	}
 	result := response.Result
-	o.HadEffect = result.Put != nil || result.Txn != nil && result.Txn.Succeeded || result.Delete != nil && result.Delete.DeletedCount > 0
+	o.HadEffect = result.Put != nil || result.Txn != nil && result.Txn.Succeeded ||
+		result.Delete != nil && result.Delete.DeletedCount > 0
 	if o.Kind == kindTransaction {
 		o.Entries, result = []entry{convertLibraryEntry(result.Txn.Results[0].Put.Previous)}, result.Txn.Results[2]
 	}
@@ -137,8 +172,15 @@ func (d libraryDriver) executeRequest(ctx context.Context, o *operation) (kv.Rev
 }
 
 func (d libraryDriver) runWatch(ctx context.Context, watch *watchRecord, onStart func(), deliver func([]entry)) {
+	keys := kv.Prefix(watch.Prefix)
+	if watch.IsSingleKey {
+		keys = kv.SingleKey(watch.Prefix)
+	}
 	// A small buffer makes a watch stop and resume from history.
-	stream, err := d.Watch(ctx, kv.Prefix(watch.Prefix), client.WatchOptions{StartRevision: kv.Revision(watch.StartRevision), WithPrevious: watch.WithPrevious, BufferBytes: 2048})
+	stream, err := d.Watch(ctx, keys, client.WatchOptions{
+		StartRevision: kv.Revision(watch.StartRevision), WithPrevious: watch.WithPrevious, BufferBytes: 2048,
+		SkipPuts: watch.SkipsPuts, SkipDeletes: watch.SkipsDeletes,
+	})
 	if err == nil {
 		defer stream.Close()
 		if watch.StartRevision == 0 {
@@ -160,7 +202,8 @@ func (d libraryDriver) runWatch(ctx context.Context, watch *watchRecord, onStart
 		}
 		watch.Cursor = int64(stream.GetCursor())
 	}
-	if watch.IsCompacted = errors.Is(err, kv.ErrCompacted); !watch.IsCompacted && ctx.Err() == nil {
+	watch.IsCompacted = errors.Is(err, kv.ErrCompacted)
+	if !watch.IsCompacted && ctx.Err() == nil {
 		watch.Error = err.Error()
 	}
 }
@@ -179,6 +222,10 @@ func (d libraryDriver) renewLease(ctx context.Context, id int64) error {
 		return kv.ErrLeaseNotFound
 	}
 	return err
+}
+
+func (d libraryDriver) compactHistory(ctx context.Context, revision int64) error {
+	return d.Compact(ctx, kv.Revision(revision))
 }
 
 func (d libraryDriver) keepLease(ctx context.Context, ttl time.Duration) (int64, error) {

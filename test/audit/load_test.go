@@ -3,18 +3,22 @@
 package audit_test
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/zorvanne/cutover/kv"
 )
 
 const (
 	// progressTimeout bounds anything that must finish. It is far longer than any fault.
 	progressTimeout = 60 * time.Second
-	// stockTimeout ends a call of clientv3, which does not leave a silent endpoint by itself.
+	// stockTimeout ends a call of clientv3, which does not leave an unresponsive endpoint by itself.
 	stockTimeout = 4 * time.Second
 	// shortTTL is the store's minimum, to which it raises raisedTTL.
 	shortTTL, raisedTTL = 5 * time.Second, 2 * time.Second
@@ -31,6 +35,8 @@ type actor struct {
 	isLibrary bool
 	// localReadKind is the client's read that needs no quorum.
 	localReadKind operationKind
+	// shortestTTL is what runStockGrants asks for.
+	shortestTTL time.Duration
 	// isStalled makes runClientStalls close gate.
 	isStalled bool
 	gate      *connectionGate
@@ -66,7 +72,8 @@ func (a *actor) recordCall(ctx context.Context, target executor, o operation, ti
 	isReliable := func() bool { return a.isLibrary || !a.recorder.hasFaults.Load() }
 	hasDefaultTimeout := timeout == 0
 	if hasDefaultTimeout {
-		if timeout = stockTimeout; isReliable() {
+		timeout = stockTimeout
+		if isReliable() {
 			timeout = progressTimeout
 		}
 	}
@@ -125,7 +132,8 @@ func (a *actor) runReads(ctx context.Context, random *rand.Rand) {
 // runRangeReads reads in pages, and at past revisions on both sides of the compaction revision.
 func (a *actor) runRangeReads(ctx context.Context, random *rand.Rand) {
 	for ; ctx.Err() == nil; sleepFor(ctx, drawDuration(random, 100*time.Millisecond)) {
-		if read := a.recordOperation(operation{Kind: kindPagedRead, Key: dataPrefix}, 0); read.Outcome == outcomeAcknowledged {
+		if read := a.recordOperation(operation{Kind: kindPagedRead, Key: dataPrefix},
+			0); read.Outcome == outcomeAcknowledged {
 			revision := max(a.recorder.record.FirstRevision, read.Revision-random.Int64N(1000))
 			a.recordOperation(operation{Kind: kindHistoricalRead, Key: dataPrefix, ReadRevision: revision}, 0)
 		}
@@ -135,7 +143,9 @@ func (a *actor) runRangeReads(ctx context.Context, random *rand.Rand) {
 // runUnauthorizedRequests is the load of a client that lacks a client certificate.
 func (a *actor) runUnauthorizedRequests(ctx context.Context, random *rand.Rand) {
 	for ; ctx.Err() == nil; sleepFor(ctx, drawDuration(random, 2*time.Second)) {
-		a.recordOperation(operation{Kind: kindPut, Key: dataPrefix + a.name, Value: a.createValue(0), IsUnauthorized: true}, 200*time.Millisecond)
+		a.recordOperation(operation{
+			Kind: kindPut, Key: dataPrefix + a.name, Value: a.createValue(0), IsUnauthorized: true,
+		}, 200*time.Millisecond)
 		a.recordOperation(operation{Kind: kindRead, Key: dataPrefix, IsUnauthorized: true}, 200*time.Millisecond)
 	}
 }
@@ -143,30 +153,44 @@ func (a *actor) runUnauthorizedRequests(ctx context.Context, random *rand.Rand) 
 func (a *actor) incrementValue(key string, timeout time.Duration) {
 	if read := a.recordOperation(operation{Kind: kindRead, Key: key}, 0); read.Outcome == outcomeAcknowledged {
 		current := append(read.Entries, entry{})[0]
-		a.recordOperation(operation{Kind: kindCompareAndSwap, Key: key, Value: a.createValue(parseNumber(current.Value) + 1), ExpectedRevision: current.ModRevision}, timeout)
+		a.recordOperation(operation{
+			Kind: kindCompareAndSwap, Key: key, Value: a.createValue(parseNumber(current.Value) + 1),
+			ExpectedRevision: current.ModRevision,
+		}, timeout)
 	}
 }
 
 func (a *actor) recordWatch(ctx context.Context, watch watchRecord, onRevision func(int64)) {
 	watch.Client = a.name
 	isFromNow, createdAt := watch.StartRevision == 0, a.recorder.getTime()
+	var lastRevision int64
 	a.driver.runWatch(ctx, &watch, func() {
-		start := operation{Client: a.name, Kind: kindWatchStart, Start: createdAt, End: a.recorder.getTime(), Outcome: outcomeAcknowledged, Revision: watch.StartRevision - 1}
+		start := operation{
+			Client: a.name, Kind: kindWatchStart, Start: createdAt, End: a.recorder.getTime(),
+			Outcome: outcomeAcknowledged, Revision: watch.StartRevision - 1,
+		}
 		a.recorder.updateRecord(func(r *record) { r.Operations = append(r.Operations, start) })
 	}, func(events []entry) {
 		// After a broken connection, clientv3 resumes a watch from now that has received nothing one revision early.
-		if isFromNow && !a.isLibrary && a.recorder.hasFaults.Load() && len(watch.Batches) == 0 && watch.Cursor == 0 && events[0].ModRevision == watch.StartRevision-1 {
+		if isFromNow && !a.isLibrary && a.recorder.hasFaults.Load() && len(watch.Batches) == 0 && watch.Cursor == 0 &&
+			events[0].ModRevision == watch.StartRevision-1 {
 			watch.StartRevision--
 		}
-		watch.Batches = append(watch.Batches, eventBatch{a.recorder.getTime(), events})
-		onRevision(events[len(events)-1].ModRevision)
+		now := a.recorder.getTime()
+		if watch.Cursor > lastRevision {
+			watch.Progress = append(watch.Progress, progressRecord{now, watch.Cursor})
+		}
+		lastRevision = events[len(events)-1].ModRevision
+		watch.Batches = append(watch.Batches, eventBatch{now, events})
+		onRevision(lastRevision)
 	})
 	a.recorder.updateRecord(func(r *record) { r.Watches = append(r.Watches, watch) })
 }
 
 // followRevisions watches every key. The compactions stay behind watchedRevision, so it never has to resync.
 func (a *actor) followRevisions(ctx context.Context) {
-	a.recordWatch(ctx, watchRecord{Prefix: rootPrefix, StartRevision: a.recorder.record.FirstRevision}, a.watchedRevision.Store)
+	a.recordWatch(ctx, watchRecord{Prefix: rootPrefix, StartRevision: a.recorder.record.FirstRevision},
+		a.watchedRevision.Store)
 }
 
 // runShortWatches starts slow watches now, in the past and in the future, on busy and idle keys.
@@ -183,7 +207,8 @@ func (a *actor) runShortWatches(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// runShortLeases uses one lease of shortTTL at a time. A stock client also sends grants of its own, whose TTL the server raises.
+// runShortLeases uses one lease of shortTTL at a time. A stock client also sends grants of its own, whose TTL the
+// server raises.
 func (a *actor) runShortLeases(ctx context.Context, random *rand.Rand) {
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -207,16 +232,21 @@ func (a *actor) runStockGrants(ctx context.Context, stock stockDriver, seed uint
 	random := rand.New(rand.NewPCG(seed, 0))
 	for index := uint64(1); ctx.Err() == nil; index++ {
 		group.Go(func() {
-			a.recordShortLease(ctx, rand.New(rand.NewPCG(seed, index)), fmt.Sprint("own-", index), func(ctx context.Context) (int64, time.Duration, error) {
-				return stock.sendGrant(ctx, raisedTTL)
-			})
+			a.recordShortLease(ctx, rand.New(rand.NewPCG(seed, index)), fmt.Sprint("own-", index),
+				func(ctx context.Context) (int64, time.Duration, error) {
+					return stock.sendGrant(ctx, a.shortestTTL)
+				})
 		})
 		sleepFor(ctx, drawDuration(random, 500*time.Millisecond))
 	}
 }
 
-// recordShortLease renews a lease a few times, some of them after the TTL that grantLease returns, and abandons or revokes it.
-func (a *actor) recordShortLease(ctx context.Context, random *rand.Rand, keySuffix string, grantLease func(context.Context) (int64, time.Duration, error)) {
+// recordShortLease renews a lease a few times, some of them after the TTL that grantLease returns, and abandons or
+// revokes it.
+func (a *actor) recordShortLease(
+	ctx context.Context, random *rand.Rand, keySuffix string,
+	grantLease func(context.Context) (int64, time.Duration, error),
+) {
 	ctx, cancel := context.WithTimeout(ctx, 4*shortTTL)
 	defer cancel()
 	grantSentAt := a.recorder.getTime()
@@ -224,18 +254,32 @@ func (a *actor) recordShortLease(ctx context.Context, random *rand.Rand, keySuff
 	if err != nil {
 		return
 	}
-	lease := leaseRecord{Client: a.name, Key: leasePrefix + a.name + "/" + keySuffix, ValidUntil: grantSentAt + ttl, IsAbandoned: true}
-	a.recordOperation(operation{Kind: kindPut, Key: lease.Key, Value: a.createValue(0), Lease: id}, 0)
+	lease := leaseRecord{
+		Client: a.name, Key: leasePrefix + a.name + "/" + keySuffix, ValidUntil: grantSentAt + ttl, IsAbandoned: true,
+	}
+	a.attachKey(&lease, id)
 	for range random.IntN(3) {
 		sleepFor(ctx, drawDuration(random, ttl*3/2))
-		if sentAt := a.recorder.getTime(); a.driver.renewLease(ctx, id) == nil {
+		sentAt := a.recorder.getTime()
+		if err := a.driver.renewLease(ctx, id); err == nil {
 			lease.ValidUntil = sentAt + ttl
+		} else if errors.Is(err, kv.ErrLeaseNotFound) {
+			lease.ReportedEndedAt = cmp.Or(lease.ReportedEndedAt, a.recorder.getTime())
 		}
 	}
 	if random.IntN(4) == 0 {
-		lease.ValidUntil = min(lease.ValidUntil, a.recordOperation(operation{Kind: kindRevoke, Key: lease.Key, Lease: id}, 0).Start)
+		lease.ValidUntil = min(lease.ValidUntil,
+			a.recordOperation(operation{Kind: kindRevoke, Key: lease.Key, Lease: id}, 0).Start)
 	}
 	a.recorder.updateRecord(func(r *record) { r.Leases = append(r.Leases, lease) })
+}
+
+// attachKey puts lease.Key with the lease id.
+func (a *actor) attachKey(lease *leaseRecord, id int64) {
+	put := a.recordOperation(operation{Kind: kindPut, Key: lease.Key, Value: a.createValue(0), Lease: id}, 0)
+	if put.Outcome == outcomeLeaseNotFound {
+		lease.ReportedEndedAt = put.End
+	}
 }
 
 // createLongLease attaches a key to a lease that must outlive the run.
@@ -244,7 +288,9 @@ func (a *actor) createLongLease(ctx context.Context, ttl time.Duration) error {
 	if err != nil {
 		return err
 	}
-	put := a.recordOperation(operation{Kind: kindPut, Key: keptPrefix + a.name, Value: a.createValue(0), Lease: id, MustSucceed: true}, progressTimeout)
+	put := a.recordOperation(operation{
+		Kind: kindPut, Key: keptPrefix + a.name, Value: a.createValue(0), Lease: id, MustSucceed: true,
+	}, progressTimeout)
 	a.recorder.updateRecord(func(r *record) { r.Leases = append(r.Leases, leaseRecord{Client: a.name, Key: put.Key}) })
 	return nil
 }

@@ -33,19 +33,24 @@ func (c *checker) resolveStockConflicts() {
 	}
 }
 
-// hasAcquiredBeforeLoss reports whether each contender older than the guard of o was deleted, in a lost revision, while that guard waited.
+// hasAcquiredBeforeLoss reports whether each contender older than the guard of o was deleted, in a lost revision, while
+// that guard waited.
 func (c *checker) hasAcquiredBeforeLoss(o *operation) bool {
 	guard := c.getEntry(o.GuardKey, o.Revision)
-	return guard.Version > 0 && !slices.ContainsFunc(c.listEntries(path.Dir(o.GuardKey)+"/", o.Revision), func(contender entry) bool {
-		return contender.CreateRevision < guard.CreateRevision && !slices.ContainsFunc(c.LostDeletions, func(deletion entry) bool {
-			return deletion.Key == contender.Key && deletion.ModRevision > guard.CreateRevision
+	return guard.Version > 0 &&
+		!slices.ContainsFunc(c.listEntries(path.Dir(o.GuardKey)+"/", o.Revision), func(contender entry) bool {
+			return contender.CreateRevision < guard.CreateRevision &&
+				!slices.ContainsFunc(c.LostDeletions, func(deletion entry) bool {
+					return deletion.Key == contender.Key && deletion.ModRevision > guard.CreateRevision
+				})
 		})
-	})
 }
 
 func (c *checker) checkHolds() {
 	previousHolds := map[string]lockHold{}
-	for _, hold := range slices.SortedFunc(slices.Values(c.Holds), func(a, b lockHold) int { return cmp.Compare(a.Start, b.Start) }) {
+	for _, hold := range slices.SortedFunc(slices.Values(c.Holds), func(a, b lockHold) int {
+		return cmp.Compare(a.Start, b.Start)
+	}) {
 		previous := previousHolds[hold.Name]
 		c.require(hold.Start >= previous.End, "P4 one holder", "%+v overlaps %+v", hold, previous)
 		c.require(hold.Token > previous.Token, "P4 token order", "%+v follows %+v", hold, previous)
@@ -57,7 +62,8 @@ func (c *checker) checkArrivalOrder() {
 	for _, o := range c.Operations {
 		if o.GuardKey != "" && o.HadEffect {
 			holder := c.getHolder(path.Dir(o.GuardKey), o.Revision)
-			c.require(holder.Key == o.GuardKey || c.hasAcquiredBeforeLoss(&o), "P4 arrival order", "%+v, but the oldest contender is %+v", o, holder)
+			c.require(holder.Key == o.GuardKey ||
+				c.hasAcquiredBeforeLoss(&o), "P4 arrival order", "%+v, but the oldest contender is %+v", o, holder)
 		}
 	}
 }
@@ -71,8 +77,10 @@ func (c *checker) checkObservers() {
 			if index := slices.Index(versions, leader); index+1 < len(versions) {
 				lastRevision = versions[index+1].ModRevision - 1
 			}
-			c.require(c.getHolder(electionName, lastRevision) == leader, "observed leader", "%s observed %+v, which never led", observer.Client, leader)
-			c.require(cmp.Or(leader.CreateRevision-previous.CreateRevision, leader.ModRevision-previous.ModRevision) > 0,
+			c.require(c.getHolder(electionName, lastRevision) == leader, "observed leader",
+				"%s observed %+v, which never led", observer.Client, leader)
+			c.require(cmp.Or(leader.CreateRevision-previous.CreateRevision,
+				leader.ModRevision-previous.ModRevision) > 0,
 				"observed order", "%s observed %+v after %+v", observer.Client, leader, previous)
 			previous = leader
 		}

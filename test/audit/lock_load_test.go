@@ -65,13 +65,17 @@ func (a *actor) contendWithNewLease(ctx context.Context, random *rand.Rand, name
 	if kind == kindCampaign {
 		acquisition.Value = a.createValue(0)
 	}
-	if acquisition = a.recordCall(ctx, c, acquisition, timeout); !acquisition.HadEffect {
+	acquisition = a.recordCall(ctx, c, acquisition, timeout)
+	if !acquisition.HadEffect {
 		return
 	}
 	hold := lockHold{Client: a.name, Name: name, Token: acquisition.Revision, Start: acquisition.End}
 	sleepFor(ctx, drawDuration(random, 40*time.Millisecond))
 	createWrite := func(kind operationKind, key string) operation {
-		return operation{Kind: kind, Key: key, Value: a.createValue(hold.Token), GuardKey: acquisition.Key, ExpectedRevision: hold.Token}
+		return operation{
+			Kind: kind, Key: key, Value: a.createValue(hold.Token), GuardKey: acquisition.Key,
+			ExpectedRevision: hold.Token,
+		}
 	}
 	if kind == kindCampaign {
 		a.recordCall(ctx, c, createWrite(kindProclaim, acquisition.Key), timeout)
@@ -81,7 +85,8 @@ func (a *actor) contendWithNewLease(ctx context.Context, random *rand.Rand, name
 	}
 	isAbandoned := random.IntN(40) == 0
 	if now, deadline := a.recorder.getTime(), c.getDeadline(); !deadline.IsZero() {
-		if hold.End = now; isAbandoned {
+		hold.End = now
+		if isAbandoned {
 			hold.End = deadline.Sub(a.recorder.startedAt)
 		}
 	}

@@ -126,7 +126,8 @@ func (c *lossChecker) checkBranch(branch int) (isFound bool) {
 			continue
 		}
 		path := c.paths[parentBranch]
-		path.lastRevisions, path.hiddenEvents = maps.Clone(path.lastRevisions), slices.Concat(path.hiddenEvents, hiddenEvents)
+		path.lastRevisions, path.hiddenEvents = maps.Clone(path.lastRevisions),
+			slices.Concat(path.hiddenEvents, hiddenEvents)
 		path.lastRevisions[parentBranch], path.lastRevisions[branch] = kept, c.findLastRevision(branch)
 		violations := c.checkPath(branch, path)
 		if !isFound || len(violations) < len(bestViolations) {
@@ -142,7 +143,8 @@ func (c *lossChecker) checkBranch(branch int) (isFound bool) {
 	return isFound
 }
 
-// compareWithBase reports whether loss may have turned the entries kept into its BaseEntries, and returns the events that would.
+// compareWithBase reports whether loss may have turned the entries kept into its BaseEntries, and returns the events
+// that would.
 func (c *lossChecker) compareWithBase(kept []entry, loss lossRecord) (hiddenEvents []entry, isEqual bool) {
 	base := map[string]entry{}
 	for _, baseEntry := range loss.BaseEntries {
@@ -164,7 +166,8 @@ func (c *lossChecker) compareWithBase(kept []entry, loss lossRecord) (hiddenEven
 			hiddenEvents = append(hiddenEvents, entry{Key: before.Key, ModRevision: loss.BaseRevision - 1})
 			continue
 		case after.Value != before.Value || after.Version != before.Version,
-			!matchesRevision(before.CreateRevision, after.CreateRevision) || !matchesRevision(before.ModRevision, after.ModRevision),
+			!matchesRevision(before.CreateRevision, after.CreateRevision) ||
+				!matchesRevision(before.ModRevision, after.ModRevision),
 			cmp.Compare(previousBefore, before.ModRevision) != cmp.Compare(previousAfter, after.ModRevision):
 			return nil, false
 		case after != before:
@@ -213,7 +216,8 @@ func (c *lossChecker) checkPath(branch int, path historyPath) []violation {
 			continue
 		}
 		replayed.require(c.getBranch(watch.StartRevision) == branch || c.isOnPath(path, watch.StartRevision-1),
-			"P3 lost cursor", "a watch of %s continued from lost revision %d to %d", watch.Client, watch.StartRevision-1, position)
+			"P3 lost cursor", "a watch of %s continued from lost revision %d to %d", watch.Client,
+			watch.StartRevision-1, position)
 		if branch < len(c.Losses) {
 			watch = truncateWatch(watch, r.FinalRevision)
 		}
@@ -241,7 +245,8 @@ func truncateWatch(watch watchRecord, last int64) watchRecord {
 			batches = append(batches, batch)
 		}
 	}
-	watch.Batches, watch.Cursor, watch.StartRevision = batches, min(watch.Cursor, last), min(watch.StartRevision, last+1)
+	watch.Batches, watch.Cursor, watch.StartRevision = batches, min(watch.Cursor, last),
+		min(watch.StartRevision, last+1)
 	return watch
 }
 
@@ -297,8 +302,8 @@ func (c *lossChecker) selectLeases(branch int, replayed *checker) (selected []le
 	return selected
 }
 
-// checkLateReplies requires that a request that was sent after a branch had served is not answered from a lost revision.
-// A monotonic read may be, if its client has seen nothing later.
+// checkLateReplies requires that a request that was sent after a branch had served is not answered from a lost
+// revision. A monotonic read may be, if its client has seen nothing later.
 func (c *lossChecker) checkLateReplies() {
 	for _, o := range c.Operations {
 		if o.Outcome != outcomeAcknowledged || o.Kind == kindMonotonicRead {

@@ -48,8 +48,8 @@ func (r *auditRun) connectHolders() (holders []holder) {
 	return holders
 }
 
-// recordHold acquires name, and polls its client's belief in that until isDone, which gets the time since the acquisition.
-// isDone may block, as a pause does. The last act of the holder is a guarded write, whatever it believes.
+// recordHold acquires name, and polls its client's belief in that until isDone, which gets the time since the
+// acquisition. isDone may block, as a pause does. The last act of the holder is a guarded write, whatever it believes.
 func (a *actor) recordHold(ctx context.Context, name string, kind operationKind, isDone func(time.Duration) bool) {
 	c, err := a.driver.createContender(ctx, name, holderTTL)
 	if err != nil {
@@ -92,7 +92,9 @@ func (a *actor) recordHold(ctx context.Context, name string, kind operationKind,
 func (a *actor) runRival(ctx context.Context, random *rand.Rand, name string) {
 	for ; ctx.Err() == nil; sleepFor(ctx, drawDuration(random, 100*time.Millisecond)) {
 		duration := drawDuration(random, 300*time.Millisecond)
-		a.recordHold(context.WithoutCancel(ctx), name, kindLock, func(elapsed time.Duration) bool { return elapsed > duration })
+		a.recordHold(context.WithoutCancel(ctx), name, kindLock, func(elapsed time.Duration) bool {
+			return elapsed > duration
+		})
 	}
 }
 
@@ -113,9 +115,11 @@ func (h holder) holdUntil(ctx context.Context, onHeld func()) {
 // followWithResync watches every key, and after a compacted error continues from a new read, as an application does.
 func (a *actor) followWithResync(ctx context.Context) {
 	for a.followRevisions(ctx); ctx.Err() == nil; sleepFor(ctx, 100*time.Millisecond) {
-		if read := a.recordOperation(operation{Kind: kindRead, Key: rootPrefix}, time.Second); read.Outcome == outcomeAcknowledged {
+		if read := a.recordOperation(operation{Kind: kindRead, Key: rootPrefix},
+			time.Second); read.Outcome == outcomeAcknowledged {
 			a.watchedRevision.Store(read.Revision)
-			a.recordWatch(ctx, watchRecord{Prefix: rootPrefix, StartRevision: read.Revision + 1}, a.watchedRevision.Store)
+			a.recordWatch(ctx, watchRecord{Prefix: rootPrefix, StartRevision: read.Revision + 1},
+				a.watchedRevision.Store)
 		}
 	}
 }

@@ -50,7 +50,9 @@ func (r *lossRun) getPrimary(phase lossPhase) (primary, standby testbed.Role) {
 
 // waitForRevision waits until every node of role has applied revision.
 func (r *lossRun) waitForRevision(role testbed.Role, revision int64) {
-	monitored := map[testbed.Role]*cluster.Client{source: r.monitor.Sites[0].Source, target: r.monitor.Sites[0].Target}[role]
+	monitored := map[testbed.Role]*cluster.Client{
+		source: r.monitor.Sites[0].Source, target: r.monitor.Sites[0].Target,
+	}[role]
 	r.waitUntil(fmt.Sprintf("each node of the %s has revision %d", role, revision), func() bool {
 		return !slices.ContainsFunc(monitored.GetView().Nodes, func(node cluster.NodeView) bool {
 			return node.Status == nil || int64(node.Status.Position.Revision) < revision
@@ -63,10 +65,13 @@ func (r *lossRun) prepareFileRestore(phase lossPhase) lossPlan {
 	backup := backupFile{path: filepath.Join(r.t.TempDir(), "backup.db"), minRevision: r.writeMarker()}
 	r.completeCommands("backup " + backup.path)
 	backup.maxRevision = r.writeMarker()
-	if r.backups = append(r.backups, backup); r.random.IntN(3) == 0 {
+	r.backups = append(r.backups, backup)
+	if r.random.IntN(3) == 0 {
 		backup = r.backups[r.random.IntN(len(r.backups))]
 	}
-	loss := lossRecord{Name: "restore of a file", MinKeptRevision: backup.minRevision, MaxKeptRevision: backup.maxRevision}
+	loss := lossRecord{
+		Name: "restore of a file", MinKeptRevision: backup.minRevision, MaxKeptRevision: backup.maxRevision,
+	}
 	return lossPlan{loss, func() { r.restoreCluster(phase, backup.path) }}
 }
 
@@ -107,8 +112,8 @@ func (r *lossRun) prepareVolumeRevert(phase lossPhase) lossPlan {
 	}}
 }
 
-// restoreCluster erases both clusters, and restores one of them from origin. A restored target ends the migration, so only
-// the last loss restores it. That one may also have another membership.
+// restoreCluster erases both clusters, and restores one of them from origin. A restored target ends the migration, so
+// only the last loss restores it. That one may also have another membership.
 func (r *lossRun) restoreCluster(phase lossPhase, origin string) {
 	restored, other := source, target
 	if phase.state == retired || phase.isLast && r.random.IntN(2) == 0 {
@@ -130,7 +135,8 @@ func (r *lossRun) restoreCluster(phase lossPhase, origin string) {
 	r.completeCommands(line)
 }
 
-// replaceMembers turns the stopped nodes of role into a cluster of three with other names, in the plan of later commands too.
+// replaceMembers turns the stopped nodes of role into a cluster of three with other names, in the plan of later
+// commands too.
 func (r *lossRun) replaceMembers(role testbed.Role) {
 	const memberCount = 3
 	nodes := r.testbed.Select(0, role)
@@ -168,6 +174,7 @@ func (r *lossRun) prepareTakeover(phase lossPhase) lossPlan {
 		defer r.testbed.Select(0, primary).Kill()()
 		r.requireSuccess(r.testbed.Select(0, primary).EraseDisks())
 		reconnect()
-		r.completeCommands(fmt.Sprintf("recover --primary %s --destroyed %s --longest-ttl %s", standby, primary, holderTTL))
+		r.completeCommands(fmt.Sprintf("recover --primary %s --destroyed %s --longest-ttl %s", standby, primary,
+			holderTTL))
 	}}
 }

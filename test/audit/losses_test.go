@@ -34,7 +34,8 @@ type lossPhase struct {
 
 // lossSchedules has the phases of a run's losses, in order.
 var lossSchedules = [][]lossPhase{
-	{{state: standalone, steps: []string{"seed"}}, {state: promoted, steps: []string{"rollback all"}}, {state: promoted, steps: []string{"move all"}}},
+	{{state: standalone, steps: []string{"seed"}}, {state: promoted, steps: []string{"rollback all"}},
+		{state: promoted, steps: []string{"move all"}}},
 	{{state: standalone}, {state: moved}, {state: retired}},
 	{{state: promoted}, {state: async}, {state: async, steps: []string{"move all", "promote", "verify", "cancel"}}},
 }
@@ -85,7 +86,9 @@ func (r *lossRun) recordLosses() {
 	startWatch(func(ctx context.Context, _ *rand.Rand) { r.observer.followRevisions(ctx) })
 	for _, a := range r.actors {
 		startWatch(func(ctx context.Context, _ *rand.Rand) { a.followWithResync(ctx) })
-		for _, run := range []func(context.Context, *rand.Rand){a.runRequests, a.runRangeReads, a.runShortWatches, a.runLocks, a.runShortLeases} {
+		for _, run := range []func(context.Context, *rand.Rand){
+			a.runRequests, a.runRangeReads, a.runShortWatches, a.runLocks, a.runShortLeases,
+		} {
 			startLoad(run)
 		}
 	}
@@ -132,7 +135,9 @@ func (r *lossRun) recordLoss(phase lossPhase, prepare func(lossPhase) lossPlan) 
 	r.retrier.gate.losesReplies.Store(true)
 	defer r.retrier.gate.losesReplies.Store(false)
 	start(func(context.Context, *rand.Rand) {
-		r.retrier.recordOperation(operation{Kind: kindPut, Key: dataPrefix + "retried", Value: r.retrier.createValue(0)}, 0)
+		r.retrier.recordOperation(operation{
+			Kind: kindPut, Key: dataPrefix + "retried", Value: r.retrier.createValue(0),
+		}, 0)
 	})
 	time.Sleep(200*time.Millisecond + drawDuration(r.random, 2*time.Second))
 	plan := prepare(phase)
@@ -140,7 +145,9 @@ func (r *lossRun) recordLoss(phase lossPhase, prepare func(lossPhase) lossPlan) 
 	r.waitUntil("every holder has its lock", func() bool { return heldCount.Load() == int64(len(r.holders)) })
 	time.Sleep(drawDuration(r.random, time.Second))
 	lost := r.writeMarker()
-	r.waitUntil("the observer has an event that will be lost", func() bool { return r.observer.watchedRevision.Load() >= lost })
+	r.waitUntil("the observer has an event that will be lost", func() bool {
+		return r.observer.watchedRevision.Load() >= lost
+	})
 
 	if len(phase.steps) > 0 {
 		line := phase.steps[r.random.IntN(len(phase.steps))]
@@ -189,31 +196,38 @@ func (r *auditRun) waitUntil(description string, condition func() bool) {
 func (r *lossRun) writeMarker() (revision int64) {
 	r.t.Helper()
 	r.waitUntil("the observer can write", func() bool {
-		revision = r.observer.recordOperation(operation{Kind: kindPut, Key: dataPrefix + "marker", Value: r.observer.createValue(0)}, 0).Revision
+		revision = r.observer.recordOperation(operation{
+			Kind: kindPut, Key: dataPrefix + "marker", Value: r.observer.createValue(0),
+		}, 0).Revision
 		return revision > 0
 	})
 	return revision
 }
 
-// readBase completes loss with the start of its branch, and watches that branch. A read of a lost revision names the start.
+// readBase completes loss with the start of its branch, and watches that branch. A read of a lost revision names the
+// start.
 func (r *lossRun) readBase(loss *lossRecord, lost int64) {
 	r.writeMarker()
 	loss.ServedAt = r.recorder.getTime()
 	r.logEvent("the branch serves, %.1fs after the failure", (loss.ServedAt - loss.FailedAt).Seconds())
 	ctx, cancel := context.WithTimeout(r.t.Context(), progressTimeout)
 	defer cancel()
-	_, _, err := r.observer.driver.(libraryDriver).Range(ctx, kv.Prefix(rootPrefix), client.AtRevision(kv.Revision(lost)))
+	_, _, err := r.observer.driver.(libraryDriver).Range(ctx, kv.Prefix(rootPrefix),
+		client.AtRevision(kv.Revision(lost)))
 	compacted, isKVError := errors.AsType[*kv.Error](err)
 	if !isKVError || compacted.Code != kv.CodeCompacted {
 		r.t.Fatalf("a read of lost revision %d returned error %v, expected the compacted error", lost, err)
 	}
-	base := r.observer.recordOperation(operation{Kind: kindHistoricalRead, Key: rootPrefix, ReadRevision: int64(compacted.CompactRevision)}, 0)
+	base := r.observer.recordOperation(operation{
+		Kind: kindHistoricalRead, Key: rootPrefix, ReadRevision: int64(compacted.CompactRevision),
+	}, 0)
 	if base.Outcome != outcomeAcknowledged {
 		r.t.Fatalf("%+v, expected the state at the revision that the compacted error names", base)
 	}
 	loss.BaseRevision, loss.BaseEntries = base.Revision, base.Entries
 	r.startWatch(func(ctx context.Context, _ *rand.Rand) {
-		r.observer.recordWatch(ctx, watchRecord{Prefix: rootPrefix, StartRevision: base.Revision + 1}, r.observer.watchedRevision.Store)
+		r.observer.recordWatch(ctx, watchRecord{Prefix: rootPrefix, StartRevision: base.Revision + 1},
+			r.observer.watchedRevision.Store)
 	})
 }
 
@@ -238,11 +252,15 @@ func (r *lossRun) requireEffectiveLosses() {
 				}
 			}
 		}
-		r.t.Logf("%s lost %d acknowledged writes, and the keys of %d of %d held locks; after the failure it served at %.1fs, "+
-			"the last earlier hold ended at %.1fs, and the first later one began at %.1fs", loss.Name, lostWriteCount, lostHoldCount, heldCount,
-			(loss.ServedAt - loss.FailedAt).Seconds(), (lastBelief - loss.FailedAt).Seconds(), (nextHold - loss.FailedAt).Seconds())
+		r.t.Logf("%s lost %d acknowledged writes, and the keys of %d of %d held locks; after the failure it served "+
+			"at %.1fs, "+
+			"the last earlier hold ended at %.1fs, and the first later one began at %.1fs", loss.Name, lostWriteCount,
+			lostHoldCount, heldCount,
+			(loss.ServedAt - loss.FailedAt).Seconds(), (lastBelief - loss.FailedAt).Seconds(),
+			(nextHold - loss.FailedAt).Seconds())
 		if lostWriteCount == 0 || heldCount == 0 {
-			r.t.Errorf("%s lost %d writes while %d locks were held, expected some of both", loss.Name, lostWriteCount, heldCount)
+			r.t.Errorf("%s lost %d writes while %d locks were held, expected some of both", loss.Name, lostWriteCount,
+				heldCount)
 		}
 		hasLateBeliever = hasLateBeliever || lastBelief > loss.ServedAt
 	}

@@ -19,7 +19,8 @@ func restoreWithHeldLocks(r *auditRun) {
 		return isLibrary
 	})]
 	acquireLock := func(c contender) {
-		if acquisition := a.recordCall(ctx, c, operation{Kind: kindLock, Key: c.getKey(kindLock)}, progressTimeout); !acquisition.HadEffect {
+		if acquisition := a.recordCall(ctx, c, operation{Kind: kindLock, Key: c.getKey(kindLock)},
+			progressTimeout); !acquisition.HadEffect {
 			r.t.Fatalf("the lock was not acquired: %+v", acquisition)
 		}
 	}
@@ -41,7 +42,8 @@ func restoreWithHeldLocks(r *auditRun) {
 		if lost.getDeadline().IsZero() {
 			return nil
 		}
-		err := fmt.Errorf("%s still holds %s, which the restore has lost, %v after it has reconnected", a.name, lost.getKey(kindLock), now-reconnectedAt)
+		err := fmt.Errorf("%s still holds %s, which the restore has lost, %v after it has reconnected", a.name,
+			lost.getKey(kindLock), now-reconnectedAt)
 		if now-reconnectedAt-r.sumStalls(reconnectedAt, now) > maxWait {
 			r.t.Fatal(err)
 		}

@@ -19,13 +19,15 @@ const overrideFlagsPattern = `( --destroyed \w+)?( --without-orchestrator)?`
 var (
 	restartAlertPattern = regexp.MustCompile(`has restarted|log may be old`)
 	lossAlertPattern    = regexp.MustCompile(`ALERT +unproven.*cutover recover --primary \w+` + overrideFlagsPattern)
-	statusLinePattern   = regexp.MustCompile(`(?m)^(  (writes|rollback|decided|last recovery|ALERT) .*|  (source|target|third) +v\d +\w+|next: .*)`)
-	numberPattern       = regexp.MustCompile(`[\d.]+m?s?| +`)
+	statusLinePattern   = regexp.MustCompile(
+		`(?m)^(  (writes|rollback|decided|last recovery|ALERT) .*|  (source|target|third) +v\d +\w+|next: .*)`)
+	numberPattern = regexp.MustCompile(`[\d.]+m?s?| +`)
 )
 
 // runCommand runs the binary on the run's plan, and returns all of its output.
 func (r *auditRun) runCommand(ctx context.Context, line string) (string, error) {
-	output, err := exec.CommandContext(ctx, r.binary, append(strings.Fields(line), "--plan", r.planPath)...).CombinedOutput()
+	output, err := exec.CommandContext(ctx, r.binary,
+		append(strings.Fields(line), "--plan", r.planPath)...).CombinedOutput()
 	return string(output), err
 }
 
@@ -50,7 +52,8 @@ func (r *auditRun) waitForStatus(pattern string) (match string) {
 	r.t.Helper()
 	r.requireSuccess(testbed.WaitUntil(r.t.Context(), progressTimeout, func(ctx context.Context) error {
 		output, _ := r.runCommand(ctx, "status")
-		if match = regexp.MustCompile(pattern).FindString(output); match == "" {
+		match = regexp.MustCompile(pattern).FindString(output)
+		if match == "" {
 			return fmt.Errorf("the status has no match of %q:\n%s", pattern, output)
 		}
 		return nil
@@ -78,7 +81,8 @@ func (r *auditRun) runNamedOverride(text string) {
 	r.recorder.updateRecord(func(record *record) { record.Overrides = append(record.Overrides, override) })
 }
 
-// acceptNamedLoss runs "recover --primary" if the status names it, unless that is only for a restart which nobody has confirmed yet.
+// acceptNamedLoss runs "recover --primary" if the status names it, unless that is only for a restart which nobody has
+// confirmed yet.
 func (r *auditRun) acceptNamedLoss(ctx context.Context) {
 	r.t.Helper()
 	output, _ := r.runCommand(ctx, "status")

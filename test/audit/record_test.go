@@ -17,6 +17,9 @@ const (
 	keptPrefix     = rootPrefix + "kept/"
 	counterKey     = dataPrefix + "counter"
 	transactionKey = dataPrefix + "transaction"
+	// largePrefix has the keys with padded values, and burstKey gets thousands of concurrent puts.
+	largePrefix = rootPrefix + "large/"
+	burstKey    = rootPrefix + "burst"
 	// resourcePrefix has one key for each lock, which its holders write.
 	resourcePrefix = dataPrefix + "resource/"
 
@@ -49,6 +52,8 @@ const (
 	kindHistoricalRead   operationKind = "historical read"
 	kindPagedRead        operationKind = "paged read"
 	kindLeaderRead       operationKind = "leader read"
+	// kindKeyRead is a linearizable read of exactly Key, which servers batch. No other key starts with Key.
+	kindKeyRead operationKind = "key read"
 	// kindWatchStart is the creation of a watch from now, which starts after Revision.
 	kindWatchStart operationKind = "watch start"
 	// In the remaining kinds, Key is the contender's. The Revision of an acquisition is its fencing token.
@@ -67,6 +72,8 @@ const (
 	outcomeRejected       outcome = "rejected"
 	outcomeCompacted      outcome = "compacted"
 	outcomeFutureRevision outcome = "future revision"
+	// outcomeLeaseNotFound is a rejection which states that the operation's lease has ended.
+	outcomeLeaseNotFound outcome = "lease not found"
 )
 
 // entry is one version of a key. Version 0 is a deletion.
@@ -82,7 +89,8 @@ type operation struct {
 	// Key is a prefix for a read. Value is unique in the run.
 	Key, Value string
 	Lease      int64
-	// ExpectedRevision is the mod revision of Key for a compare-and-swap, and the create revision of GuardKey for a guarded put or a proclaim.
+	// ExpectedRevision is the mod revision of Key for a compare-and-swap, and the create revision of GuardKey for a
+	// guarded put or a proclaim.
 	ExpectedRevision int64
 	GuardKey         string
 	// HasRandomValue is set for a lock of the library, which chooses the key's value. That of a stock lock is empty.
@@ -114,10 +122,20 @@ type eventBatch struct {
 	Events     []entry
 }
 
+// progressRecord says that a watch had reported a cursor of Revision before the time Before.
+type progressRecord struct {
+	Before   time.Duration
+	Revision int64
+}
+
 type watchRecord struct {
 	Client, Prefix string
 	StartRevision  int64
-	Batches        []eventBatch
+	// IsSingleKey makes Prefix a key, with which no other key starts.
+	IsSingleKey             bool
+	SkipsPuts, SkipsDeletes bool
+	Batches                 []eventBatch
+	Progress                []progressRecord
 	// WithPrevious requests Previous: for each event, the version that it replaced, or a zero entry.
 	WithPrevious bool
 	Previous     []entry
@@ -162,6 +180,15 @@ type leaseRecord struct {
 	ValidUntil time.Duration
 	// IsAbandoned is false if the holder renewed the lease to the end of the run.
 	IsAbandoned bool
+	// ReportedEndedAt is the arrival of the first reply which said that the lease does not exist, or 0.
+	ReportedEndedAt time.Duration
+}
+
+// renewalRecord is one answer on a keepalive stream. GrantedTTL is 0 if Lease was never granted.
+type renewalRecord struct {
+	Client               string
+	Lease, AnsweredLease int64
+	GrantedTTL, TTL      time.Duration
 }
 
 type faultRecord struct {
@@ -187,11 +214,16 @@ type lossRecord struct {
 type record struct {
 	// FirstRevision is the first revision of a key under rootPrefix. It is set before the load starts.
 	FirstRevision int64
-	Operations    []operation
-	Watches       []watchRecord
-	Holds         []lockHold
-	Leases        []leaseRecord
-	Faults        []faultRecord
+	// HasHiddenRevisions is set for a migration of etcd, in which grants and steps take revisions without events.
+	HasHiddenRevisions bool
+	Operations         []operation
+	Renewals           []renewalRecord
+	Watches            []watchRecord
+	Holds              []lockHold
+	Leases             []leaseRecord
+	Faults             []faultRecord
+	// MemberPauses has the faults that paused one member of etcd.
+	MemberPauses []faultRecord
 	// FaultsSince is the Unix time in microseconds at which faults were first allowed, or 0.
 	FaultsSince int64
 	// StartedAt is the Unix time in microseconds from which the durations count, or 0 while no fault is allowed.
@@ -210,7 +242,8 @@ type record struct {
 	BackupAt time.Duration
 	// BackupEndedAt is when that backup was complete, or 0.
 	BackupEndedAt time.Duration
-	// LastBackupWrite is the highest surviving revision of a write that was in flight during the backup of a lossy restore, or 0.
+	// LastBackupWrite is the highest surviving revision of a write that was in flight during the backup of a lossy
+	// restore, or 0.
 	LastBackupWrite int64
 	// FinalRevision and FinalEntries are read from the target after the source is gone.
 	FinalRevision int64

@@ -18,21 +18,25 @@ import (
 	"github.com/zorvanne/cutover/internal/plan"
 )
 
-var runsAllRestarts = flag.Bool("audit-all-restarts", false, "run every case of TestRestartsAndRestores, not only the default ones")
+var runsAllRestarts = flag.Bool("audit-all-restarts", false,
+	"run every case of TestRestartsAndRestores, not only the default ones")
 
 const (
-	source, target, orchestrators, bridges = testbed.RoleSource, testbed.RoleTarget, testbed.RoleOrchestrator, testbed.RoleBridge
+	source, target, orchestrators, bridges = testbed.RoleSource, testbed.RoleTarget, testbed.RoleOrchestrator,
+		testbed.RoleBridge
 	// loadInterval separates the events of a case, so that requests fall between them.
 	loadInterval = 700 * time.Millisecond
 	// The states of a site, as the commands that reach them.
-	standalone, async, moved, promoted, retired = "", "seed", "seed,move all", "seed,move group_1,promote", "seed,move all,promote,retire --yes"
+	standalone, async, moved, promoted, retired = "", "seed", "seed,move all", "seed,move group_1,promote",
+		"seed,move all,promote,retire --yes"
 )
 
-// restartCase is a promise of docs/restarts-and-restores.md.
+// restartCase is a promise of docs/recover.md.
 type restartCase struct {
 	name, state string
 	inject      func(*auditRun)
-	// isLossy permits the loss of the revisions that a jump skips. isRevived means that an override brings some of them back.
+	// isLossy permits the loss of the revisions that a revision bump skips. isRevived means that an override brings
+	// some of them back.
 	isLossy, isRevived bool
 	// isSecond makes the site's source the target of a finished migration.
 	isSecond  bool
@@ -74,7 +78,8 @@ func (r *auditRun) waitForWrites() {
 func (r *auditRun) waitForWrite(a *actor) {
 	r.t.Helper()
 	r.requireSuccess(testbed.WaitUntil(r.t.Context(), progressTimeout, func(ctx context.Context) error {
-		if put := a.recordOperation(operation{Kind: kindPut, Key: dataPrefix + a.name, Value: a.createValue(0)}, time.Second); !put.HadEffect {
+		if put := a.recordOperation(operation{Kind: kindPut, Key: dataPrefix + a.name, Value: a.createValue(0)},
+			time.Second); !put.HadEffect {
 			if r.acceptsLoss {
 				r.acceptNamedLoss(ctx)
 			}
@@ -131,13 +136,18 @@ func wipeRoles(roles ...testbed.Role) func(*auditRun) {
 // restartDuringSteps restarts random groups at random moments of each step.
 func restartDuringSteps(r *auditRun) {
 	random := rand.New(rand.NewPCG(r.seed, 5))
-	choices := [][]testbed.Role{{source}, {target}, {orchestrators}, {source, target}, {source, orchestrators}, {target, orchestrators}, {source, target, orchestrators, bridges}}
+	choices := [][]testbed.Role{
+		{source}, {target}, {orchestrators}, {source, target}, {source, orchestrators}, {target, orchestrators},
+		{source, target, orchestrators, bridges},
+	}
 	for _, step := range []struct {
 		state, line string
 		duration    time.Duration
 	}{
-		{standalone, "seed", 500 * time.Millisecond}, {async, "move all", 500 * time.Millisecond}, {async, "promote", 150 * time.Millisecond},
-		{promoted, "rollback all", 150 * time.Millisecond}, {async, "promote", 150 * time.Millisecond}, {promoted, "cancel", 300 * time.Millisecond},
+		{standalone, "seed", 500 * time.Millisecond}, {async, "move all", 500 * time.Millisecond},
+		{async, "promote", 150 * time.Millisecond},
+		{promoted, "rollback all", 150 * time.Millisecond}, {async, "promote", 150 * time.Millisecond},
+		{promoted, "cancel", 300 * time.Millisecond},
 	} {
 		r.reachState(step.state)
 		start, stop := r.startGroup(6)
@@ -181,7 +191,7 @@ func quarantineTarget(r *auditRun) {
 }
 
 // requireQuarantineOfUnmirroredWrites requires that a quarantine holds every revision between lastMirrored and the
-// following jump that a client has seen, and no earlier one.
+// following revision bump that a client has seen, and no earlier one.
 func (r *auditRun) requireQuarantineOfUnmirroredWrites(lastMirrored int64) {
 	first, last := lastMirrored, lastMirrored
 	if alert := r.waitForStatus(`--discard \d+-\d+|mirror +following`); strings.HasPrefix(alert, "--discard") {
@@ -227,8 +237,10 @@ var restartCases = []restartCase{
 	{name: "async site restarts", state: moved, inject: restartRoles(source, target, orchestrators, bridges)},
 	{name: "async target is restored", state: moved, inject: restoreRoles("", target)},
 	{name: "async source is restored", state: moved, inject: restoreRoles("", source), isLossy: true},
-	{name: "async source and orchestrator are restored", state: async, inject: restoreRoles("move all", source, orchestrators), isLossy: true},
-	{name: "async clusters are restored", state: async, inject: restoreRoles("move all", source, target), isLossy: true},
+	{name: "async source and orchestrator are restored", state: async,
+		inject: restoreRoles("move all", source, orchestrators), isLossy: true},
+	{name: "async clusters are restored", state: async, inject: restoreRoles("move all", source, target),
+		isLossy: true},
 	{name: "sync target restarts", state: promoted, inject: restartRoles(target)},
 	{name: "sync target restarts without an orchestrator", state: promoted, inject: func(r *auditRun) {
 		defer r.killRoles(orchestrators)()
@@ -267,56 +279,69 @@ var restartCases = []restartCase{
 		restore()
 	}},
 	{name: "sync clusters are restored", state: promoted, inject: restoreRoles("", source, target), isLossy: true},
-	{name: "source and orchestrator are restored from before the promote", state: async, inject: restoreRoles("promote", source, orchestrators)},
-	{name: "target and orchestrator are restored from before the rollback", state: promoted, inject: restoreRoles("rollback all", target, orchestrators)},
-	{name: "clusters are restored from before the promote", state: async, inject: restoreRoles("promote", source, target), isLossy: true},
-	{name: "site is restored from before the promote", state: async, inject: restoreRoles("promote", source, target, orchestrators), isLossy: true},
-	{name: "site forgets a move and its rollback", state: async, isLossy: true, inject: restoreRoles("move all,rollback all,move all,rollback all", source, target, orchestrators)},
-	{name: "clusters forget a move and its rollback", state: async, isLossy: true, inject: restoreRoles("move all,rollback all,move all,rollback all", source, target)},
+	{name: "source and orchestrator are restored from before the promote", state: async,
+		inject: restoreRoles("promote", source, orchestrators)},
+	{name: "target and orchestrator are restored from before the rollback", state: promoted,
+		inject: restoreRoles("rollback all", target, orchestrators)},
+	{name: "clusters are restored from before the promote", state: async,
+		inject: restoreRoles("promote", source, target), isLossy: true},
+	{name: "site is restored from before the promote", state: async,
+		inject: restoreRoles("promote", source, target, orchestrators), isLossy: true},
+	{name: "site forgets a move and its rollback", state: async, isLossy: true,
+		inject: restoreRoles("move all,rollback all,move all,rollback all", source, target, orchestrators)},
+	{name: "clusters forget a move and its rollback", state: async, isLossy: true,
+		inject: restoreRoles("move all,rollback all,move all,rollback all", source, target)},
 	{name: "site forgets the migration", state: standalone, isLossy: true, inject: func(r *auditRun) {
 		restoreRoles("seed,move all,promote", source, target, orchestrators)(r)
 		r.completeCommands("seed") // Until then the clients that used the target refuse the source.
 	}},
 	{name: "source is restored from before the migration", state: standalone, inject: restoreRoles(promoted, source)},
-	{name: "source and orchestrator are restored from before the migration", state: standalone, inject: func(r *auditRun) {
-		restoreRoles(promoted, source, orchestrators)(r)
-		r.completeCommands("resume")
-	}},
+	{name: "source and orchestrator are restored from before the migration", state: standalone,
+		inject: func(r *auditRun) {
+			restoreRoles(promoted, source, orchestrators)(r)
+			r.completeCommands("resume")
+		}},
 	{name: "retired site restarts", state: retired, inject: restartRoles(source, target, orchestrators, bridges)},
 	{name: "source is restored from before the retire", state: moved, inject: restoreRetiredSource(source)},
-	{name: "source is restored from before the migration after the retire", state: standalone, inject: restoreRetiredSource(source)},
-	{name: "source and orchestrator are restored from before the retire", state: moved, inject: restoreRetiredSource(source, orchestrators)},
+	{name: "source is restored from before the migration after the retire", state: standalone,
+		inject: restoreRetiredSource(source)},
+	{name: "source and orchestrator are restored from before the retire", state: moved,
+		inject: restoreRetiredSource(source, orchestrators)},
 	{name: "target is restored from before the retire", state: promoted, isLossy: true, inject: func(r *auditRun) {
 		restoreRoles(retired, target)(r)
 		r.waitForWrites()
 		r.runOverride(`--discard \d+-\d+`)
 	}},
-	{name: "retired source takes over from a restored target", state: moved, isLossy: true, isRevived: true, inject: func(r *auditRun) {
-		restoreRoles(retired, target)(r)
-		r.waitForWrites()
-		r.runOverride(`--primary source`)
-		r.waitForWrites()
-		r.runOverride(`--discard \d+-\d+`)
-	}},
+	{name: "retired source takes over from a restored target", state: moved, isLossy: true, isRevived: true,
+		inject: func(r *auditRun) {
+			restoreRoles(retired, target)(r)
+			r.waitForWrites()
+			r.runOverride(`--primary source`)
+			r.waitForWrites()
+			r.runOverride(`--discard \d+-\d+`)
+		}},
 	{name: "groups restart during each step", state: standalone, inject: restartDuringSteps, isDefault: true},
 	{name: "second migration restarts during each step", isSecond: true, inject: restartDuringSteps},
-	{name: "second migration restores its source from before it", isSecond: true, inject: restoreRoles(promoted, source)},
-	{name: "second migration restores its source and orchestrator from before it", isSecond: true, inject: func(r *auditRun) {
-		restoreRoles(promoted, source, orchestrators)(r)
-		r.completeCommands("resume")
-	}},
+	{name: "second migration restores its source from before it", isSecond: true,
+		inject: restoreRoles(promoted, source)},
+	{name: "second migration restores its source and orchestrator from before it", isSecond: true,
+		inject: func(r *auditRun) {
+			restoreRoles(promoted, source, orchestrators)(r)
+			r.completeCommands("resume")
+		}},
 	{name: "second migration restores its target", isSecond: true, state: promoted, inject: restoreRoles("", target)},
 	{name: "quarantine is discarded", state: moved, isLossy: true, inject: func(r *auditRun) {
 		quarantineTarget(r)
 		r.runOverride(`--discard \d+-\d+`)
 	}},
-	{name: "quarantined target takes over", state: moved, isLossy: true, isRevived: true, isDefault: true, inject: func(r *auditRun) {
-		quarantineTarget(r)
-		r.waitForStatus(`target +v2 +fenced`)
-		r.runOverride(`--primary target`)
-		r.waitForWrites()
-		r.runOverride(`--discard \d+-\d+`)
-	}},
+	{name: "quarantined target takes over", state: moved, isLossy: true, isRevived: true, isDefault: true,
+		inject: func(r *auditRun) {
+			quarantineTarget(r)
+			r.waitForStatus(`target +v2 +fenced`)
+			r.runOverride(`--primary target`)
+			r.waitForWrites()
+			r.runOverride(`--discard \d+-\d+`)
+		}},
 	{name: "target takes over from a wiped async source", state: moved, isLossy: true, inject: func(r *auditRun) {
 		wipeRoles(source)(r)
 		r.runOverride(`--primary target`)
@@ -326,7 +351,8 @@ var restartCases = []restartCase{
 		var lastMirrored int64
 		_, err := fmt.Sscanf(r.waitForStatus(`after revision \d+`), "after revision %d", &lastMirrored)
 		r.requireSuccess(err)
-		r.runNamedOverride(r.waitForStatus(`next: bring back cluster source.*cutover recover --primary target --destroyed source`))
+		r.runNamedOverride(
+			r.waitForStatus(`next: bring back cluster source.*cutover recover --primary target --destroyed source`))
 		r.waitForWrites()
 		startSource()
 		r.requireQuarantineOfUnmirroredWrites(lastMirrored)
@@ -358,12 +384,15 @@ var restartCases = []restartCase{
 		r.runOverride(`--primary source --destroyed target --without-orchestrator`)
 		r.waitForWrites()
 	}},
-	{name: "site forgets a forced rollback", state: async, isLossy: true, isDefault: true, inject: forgetForcedRollback("")},
-	{name: "site forgets a forced rollback and a move, and cancels", state: async, isLossy: true, inject: func(r *auditRun) {
-		forgetForcedRollback(moved)(r)
-		r.completeCommands("cancel")
-	}},
-	{name: "standalone source is restored while locks are held", state: standalone, isLossy: true, isDefault: true, inject: restoreWithHeldLocks},
+	{name: "site forgets a forced rollback", state: async, isLossy: true, isDefault: true,
+		inject: forgetForcedRollback("")},
+	{name: "site forgets a forced rollback and a move, and cancels", state: async, isLossy: true,
+		inject: func(r *auditRun) {
+			forgetForcedRollback(moved)(r)
+			r.completeCommands("cancel")
+		}},
+	{name: "standalone source is restored while locks are held", state: standalone, isLossy: true, isDefault: true,
+		inject: restoreWithHeldLocks},
 	{name: "clusters forget the moves of a run", state: async, isLossy: true, inject: restoreDuringRun},
 	// scenarios/source-restored-after-rollback.yaml has this fault without leases and locks.
 	{name: "source is restored from before the rollback", state: promoted, isLossy: true,
@@ -393,7 +422,9 @@ func TestRestartsAndRestores(t *testing.T) {
 			if c.isSecond {
 				seed *= 4 // Without TLS, and with etcd clients that list only the gateways.
 			}
-			r := &auditRun{t: t, seed: seed, binary: binary, acceptsLoss: c.isLossy, recorder: &recorder{startedAt: time.Now()}}
+			r := &auditRun{
+				t: t, seed: seed, binary: binary, acceptsLoss: c.isLossy, recorder: &recorder{startedAt: time.Now()},
+			}
 			r.startTopology()
 			r.requireSuccess(r.monitor.WaitUntilReady(t.Context()))
 			if c.isSecond {
@@ -419,7 +450,8 @@ func (r *auditRun) prepareSecondMigration() {
 		process.Role, promotedNodes[index].Role = target, source
 	}
 	site := &r.testbed.Plan.Sites[0]
-	site.Source, site.Target = site.Target, plan.Cluster{Name: "third", Version: site.Target.Version, Endpoints: site.Source.Endpoints}
+	site.Source, site.Target = site.Target,
+		plan.Cluster{Name: "third", Version: site.Target.Version, Endpoints: site.Source.Endpoints}
 	r.requireSuccess(r.testbed.Plan.Save(r.planPath))
 	start()
 	r.completeCommands("preflight")
@@ -438,7 +470,9 @@ func (r *auditRun) recordRestart(c restartCase) {
 				a.followRevisions(ctx) // It ends if its cursor is lost.
 			}
 		})
-		for _, run := range []func(context.Context, *rand.Rand){a.runRequests, a.runReads, a.runShortWatches, a.runLocks, a.runShortLeases} {
+		for _, run := range []func(context.Context, *rand.Rand){
+			a.runRequests, a.runReads, a.runShortWatches, a.runLocks, a.runShortLeases,
+		} {
 			startLoad(run)
 		}
 	}
@@ -455,8 +489,8 @@ func (r *auditRun) recordRestart(c restartCase) {
 	r.recordFinalState(r.t.Context())
 }
 
-// checkRestartRecord is checkRecord for the surviving history. If c.isLossy, what a jump skipped may have been acknowledged,
-// but no watch may continue past it, and no revision or fencing token may be assigned again.
+// checkRestartRecord is checkRecord for the surviving history. If c.isLossy, what a revision bump skipped may have been
+// acknowledged, but no watch may continue past it, and no revision or fencing token may be assigned again.
 func checkRestartRecord(r record, c restartCase) []violation {
 	r.Leases = slices.Clone(r.Leases)
 	for index := range r.Leases {
@@ -474,7 +508,9 @@ func checkRestartRecord(r record, c restartCase) []violation {
 	complete := r.Watches[slices.IndexFunc(r.Watches, func(w watchRecord) bool {
 		return w.Prefix == rootPrefix && !w.IsCompacted
 	})]
-	surviving := newChecker(&record{FirstRevision: r.FirstRevision, FinalRevision: r.FinalRevision, Watches: []watchRecord{complete}})
+	surviving := newChecker(&record{
+		FirstRevision: r.FirstRevision, FinalRevision: r.FinalRevision, Watches: []watchRecord{complete},
+	})
 	surviving.mergeWatches()
 	surviving.findGaps()
 	isLost := surviving.mayBeSkipped
@@ -503,7 +539,8 @@ func checkRestartRecord(r record, c restartCase) []violation {
 		hasLostEvent := false
 		for _, batch := range watch.Batches {
 			batch.Events = slices.DeleteFunc(slices.Clone(batch.Events), func(event entry) bool {
-				all.require(!hasLostEvent || isLost(event.ModRevision), "P3 lost cursor", "a watch of %s received %+v after a lost event", watch.Client, event)
+				all.require(!hasLostEvent || isLost(event.ModRevision), "P3 lost cursor",
+					"a watch of %s received %+v after a lost event", watch.Client, event)
 				hasLostEvent = hasLostEvent || isLost(event.ModRevision)
 				return hasLostEvent
 			})
@@ -511,19 +548,25 @@ func checkRestartRecord(r record, c restartCase) []violation {
 				kept = append(kept, batch)
 			}
 		}
-		if watch.Batches = kept; hasLostEvent || c.isRevived && (watch.IsCompacted || isLost(watch.Cursor)) {
+		watch.Batches = kept
+		if hasLostEvent || c.isRevived && (watch.IsCompacted || isLost(watch.Cursor)) {
 			watch.IsCompacted, watch.Cursor = false, min(watch.Cursor, commonRevision)
 		} else if watch.IsCompacted && strings.Contains(watch.Client, "stock") {
-			// A gateway's cursor for an idle watch can be in the gap, unknown to the client. Every earlier event is still due.
+			// A gateway's cursor for an idle watch can be in the gap, unknown to the client. Every earlier event is
+			// still due.
 			watch.Cursor = max(watch.Cursor, lossCursor)
 		}
 	}
 	previousHolds := map[string]lockHold{}
-	for _, hold := range slices.SortedFunc(slices.Values(r.Holds), func(a, b lockHold) int { return cmp.Compare(a.Start, b.Start) }) {
+	for _, hold := range slices.SortedFunc(slices.Values(r.Holds), func(a, b lockHold) int {
+		return cmp.Compare(a.Start, b.Start)
+	}) {
 		previous := previousHolds[hold.Name]
 		all.require(hold.Token > previous.Token, "P4 token order", "%+v follows token %d", hold, previous.Token)
-		// Only a jump can separate a lost hold from one that overlaps it. restoreWithHeldLocks bounds that overlap.
-		all.require(hold.Start >= previous.End || hold.Token-previous.Token >= minJumpLength, "P4 one holder", "%+v overlaps %+v", hold, previous)
+		// Only a revision bump can separate a lost hold from one that overlaps it. restoreWithHeldLocks bounds that
+		// overlap.
+		all.require(hold.Start >= previous.End || hold.Token-previous.Token >= minBumpLength, "P4 one holder",
+			"%+v overlaps %+v", hold, previous)
 		previousHolds[hold.Name] = hold
 	}
 	all.checkOrder()
@@ -547,8 +590,9 @@ func checkRestartRecord(r record, c restartCase) []violation {
 }
 
 func TestCheckerJudgesRecordsWithLostRevisions(t *testing.T) {
-	jumpEnd := time.Now().UnixMicro()
-	lost, later := entry{rootPrefix + "kept/2", "", nextRevision, nextRevision, 1}, entry{rootPrefix + "kept/3", "", jumpEnd + 1, jumpEnd + 1, 1}
+	bumpEnd := time.Now().UnixMicro()
+	lost, later := entry{rootPrefix + "kept/2", "", nextRevision, nextRevision, 1},
+		entry{rootPrefix + "kept/3", "", bumpEnd + 1, bumpEnd + 1, 1}
 	lostBatch, laterBatch := eventBatch{190, []entry{lost}}, eventBatch{200, []entry{later}}
 	for _, planted := range []struct {
 		name, rule string
@@ -558,42 +602,55 @@ func TestCheckerJudgesRecordsWithLostRevisions(t *testing.T) {
 	}{
 		{name: "valid", isLossy: true, batches: []eventBatch{lostBatch}},
 		{name: "loss that is not permitted", rule: "P3 exactly once", batches: []eventBatch{lostBatch}},
-		{name: "watch continues after a lost event", rule: "P3 lost cursor", isLossy: true, batches: []eventBatch{lostBatch, laterBatch}},
-		{name: "lost token is assigned again", rule: "P4 token order", isLossy: true, holds: []lockHold{{Token: nextRevision, Start: 190}, {Token: nextRevision, Start: 200}}},
-		{name: "lost holds overlap", rule: "P4 one holder", isLossy: true, holds: []lockHold{{Token: nextRevision, Start: 190, End: 210}, {Token: nextRevision + 1, Start: 200}}},
+		{name: "watch continues after a lost event", rule: "P3 lost cursor", isLossy: true,
+			batches: []eventBatch{lostBatch, laterBatch}},
+		{name: "lost token is assigned again", rule: "P4 token order", isLossy: true,
+			holds: []lockHold{{Token: nextRevision, Start: 190}, {Token: nextRevision, Start: 200}}},
+		{name: "lost holds overlap", rule: "P4 one holder", isLossy: true,
+			holds: []lockHold{{Token: nextRevision, Start: 190, End: 210}, {Token: nextRevision + 1, Start: 200}}},
 	} {
 		r := createValidRecord()
-		r.FaultsSince = jumpEnd - 1
-		r.FinalRevision, r.FinalEntries, r.Holds = later.ModRevision, append(r.FinalEntries, later), append(r.Holds, planted.holds...)
+		r.FaultsSince = bumpEnd - 1
+		r.FinalRevision, r.FinalEntries, r.Holds = later.ModRevision, append(r.FinalEntries, later),
+			append(r.Holds, planted.holds...)
 		for index := range r.Watches {
 			r.Watches[index].Batches = append(r.Watches[index].Batches, laterBatch)
 		}
-		r.Watches = append(r.Watches, watchRecord{Client: "late", Prefix: rootPrefix, StartRevision: nextRevision, Batches: planted.batches, IsCompacted: planted.batches != nil})
+		r.Watches = append(r.Watches, watchRecord{
+			Client: "late", Prefix: rootPrefix, StartRevision: nextRevision, Batches: planted.batches,
+			IsCompacted: planted.batches != nil,
+		})
 		requireRule(t, checkRestartRecord(*r, restartCase{isLossy: planted.isLossy}), planted.name, planted.rule)
 	}
 }
 
 func TestCheckerBoundsTheExemptionsOfALoss(t *testing.T) {
 	const olderKey, newerKey, idlePrefix = lockPrefix + "revived/1", lockPrefix + "revived/2", rootPrefix + "kept/"
-	jumpEnd := time.Now().UnixMicro()
+	bumpEnd := time.Now().UnixMicro()
 	// The older contender is created at nextRevision, and its deletion is lost. The newer one then writes.
-	older, lostDeletion := entry{olderKey, "", nextRevision, nextRevision, 1}, entry{olderKey, "", 0, nextRevision + 2, 0}
+	older, lostDeletion := entry{olderKey, "", nextRevision, nextRevision, 1},
+		entry{olderKey, "", 0, nextRevision + 2, 0}
 	createRecord := func(newerRevision int64, lost []entry, watch watchRecord) record {
 		r := createValidRecord()
-		r.FaultsSince = jumpEnd - 1
-		events := []entry{older, {newerKey, "", newerRevision, newerRevision, 1}, {newerKey, "0 guarded", newerRevision, jumpEnd + 2, 2},
-			{olderKey, "", 0, jumpEnd + 3, 0}, {newerKey, "", 0, jumpEnd + 4, 0}}
+		r.FaultsSince = bumpEnd - 1
+		events := []entry{older, {newerKey, "", newerRevision, newerRevision, 1},
+			{newerKey, "0 guarded", newerRevision, bumpEnd + 2, 2},
+			{olderKey, "", 0, bumpEnd + 3, 0}, {newerKey, "", 0, bumpEnd + 4, 0}}
 		for index := range r.Watches {
 			r.Watches[index].Batches = append(r.Watches[index].Batches, eventBatch{200, events})
 		}
 		r.Operations = append(r.Operations, operation{
-			Client: "e", Kind: kindProclaim, Key: newerKey, Value: "0 guarded", GuardKey: newerKey, ExpectedRevision: newerRevision,
-			Start: 190, End: 200, Outcome: outcomeAcknowledged, Revision: jumpEnd + 2, HadEffect: true,
+			Client: "e", Kind: kindProclaim, Key: newerKey, Value: "0 guarded", GuardKey: newerKey,
+			ExpectedRevision: newerRevision,
+			Start:            190, End: 200, Outcome: outcomeAcknowledged, Revision: bumpEnd + 2, HadEffect: true,
 		})
 		if lost != nil {
-			r.Watches = append(r.Watches, watchRecord{Prefix: olderKey, StartRevision: nextRevision + 1, Batches: []eventBatch{{150, lost}}, IsCompacted: true})
+			r.Watches = append(r.Watches, watchRecord{
+				Prefix: olderKey, StartRevision: nextRevision + 1, Batches: []eventBatch{{150, lost}},
+				IsCompacted: true,
+			})
 		}
-		r.Watches, r.FinalRevision, r.BackupAt = append(r.Watches, watch), jumpEnd+4, 120
+		r.Watches, r.FinalRevision, r.BackupAt = append(r.Watches, watch), bumpEnd+4, 120
 		return *r
 	}
 	lost, waiterRevision := []entry{lostDeletion}, int64(nextRevision+1)
@@ -604,22 +661,31 @@ func TestCheckerBoundsTheExemptionsOfALoss(t *testing.T) {
 		record     record
 	}{
 		{"valid", "", false, createRecord(waiterRevision, lost, idle)},
-		{"valid cursor on an abandoned branch", "", true, createRecord(waiterRevision, lost, watchRecord{Prefix: idlePrefix, StartRevision: nextRevision, Cursor: jumpEnd - 1})},
-		{"contender from after the restore skips a revived key", "P4 arrival order", false, createRecord(jumpEnd+1, lost, idle)},
-		{"etcd watch is compacted by a gap without loss", "P3 explicit end", false, createRecord(waiterRevision, nil, idle)},
-		{"abandoned watch misses an event before the backup", "P3 exactly once", true, createRecord(waiterRevision, lost, watchRecord{Prefix: idlePrefix, StartRevision: 2, Cursor: jumpEnd - 1})},
+		{"valid cursor on an abandoned branch", "", true,
+			createRecord(waiterRevision, lost,
+				watchRecord{Prefix: idlePrefix, StartRevision: nextRevision, Cursor: bumpEnd - 1})},
+		{"contender from after the restore skips a revived key", "P4 arrival order", false,
+			createRecord(bumpEnd+1, lost, idle)},
+		{"etcd watch is compacted by a gap without loss", "P3 explicit end", false,
+			createRecord(waiterRevision, nil, idle)},
+		{"abandoned watch misses an event before the backup", "P3 exactly once", true,
+			createRecord(waiterRevision, lost, watchRecord{Prefix: idlePrefix, StartRevision: 2, Cursor: bumpEnd - 1})},
 	} {
-		requireRule(t, checkRestartRecord(planted.record, restartCase{isLossy: true, isRevived: planted.isRevived}), planted.name, planted.rule)
+		requireRule(t, checkRestartRecord(planted.record, restartCase{isLossy: true, isRevived: planted.isRevived}),
+			planted.name, planted.rule)
 	}
 }
 
 func TestOnlyAWriteFromDuringTheBackupMayReturnAtAnotherRevision(t *testing.T) {
-	jumpEnd := time.Now().UnixMicro()
-	events := []entry{{dataPrefix + "returned", "e 1", nextRevision, nextRevision, 1}, {rootPrefix + "kept/3", "", jumpEnd + 1, jumpEnd + 1, 1}}
+	bumpEnd := time.Now().UnixMicro()
+	events := []entry{
+		{dataPrefix + "returned", "e 1", nextRevision, nextRevision, 1},
+		{rootPrefix + "kept/3", "", bumpEnd + 1, bumpEnd + 1, 1},
+	}
 	for start, isValid := range map[time.Duration]bool{150: true, 170: false} {
 		r := createValidRecord()
-		r.FaultsSince, r.BackupAt, r.BackupEndedAt = jumpEnd-1, 140, 160
-		r.FinalRevision, r.FinalEntries = jumpEnd+1, append(r.FinalEntries, events...)
+		r.FaultsSince, r.BackupAt, r.BackupEndedAt = bumpEnd-1, 140, 160
+		r.FinalRevision, r.FinalEntries = bumpEnd+1, append(r.FinalEntries, events...)
 		slices.SortFunc(r.FinalEntries, func(a, b entry) int { return cmp.Compare(a.Key, b.Key) })
 		for index := range r.Watches {
 			r.Watches[index].Batches = append(r.Watches[index].Batches, eventBatch{200, events})

@@ -37,13 +37,44 @@ func (r *auditRun) completeSteps(ctx context.Context, steps ...core.Step) {
 	}
 }
 
+// completeSeededSteps tries steps during faults, and else completes them without faults.
+func (r *auditRun) completeSeededSteps(ctx context.Context, steps ...core.Step) {
+	if !r.trySteps(ctx, faultyAttemptTimeout/2, steps) {
+		r.faultMutex.Lock()
+		defer r.faultMutex.Unlock()
+		r.logEvent("faults are suspended")
+		r.requireSeededSteps(ctx, steps)
+	}
+}
+
+// requireSeededSteps seeds only after a step has failed, because a repeated seed verifies all keys again.
+func (r *auditRun) requireSeededSteps(ctx context.Context, steps []core.Step) {
+	if !r.trySteps(ctx, progressTimeout, steps) {
+		r.requireSuccess(r.retrySteps(ctx, 2*progressTimeout, append([]core.Step{stepSeed}, steps...)...))
+	}
+}
+
+// trySteps runs each step once, and reports whether all were done.
+func (r *auditRun) trySteps(ctx context.Context, timeout time.Duration, steps []core.Step) bool {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, step := range steps {
+		if _, err := r.recordStep(ctx, step); err != nil {
+			return false
+		}
+	}
+	return true
+}
+
 // retrySteps runs steps in order, and starts again from the first after a refusal or an interruption.
 func (r *auditRun) retrySteps(ctx context.Context, timeout time.Duration, steps ...core.Step) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for index := 0; index < len(steps); index++ {
 		if _, err := r.recordStep(ctx, steps[index]); err != nil {
-			if sleepFor(ctx, 200*time.Millisecond); ctx.Err() != nil {
+			r.discardEtcdQuarantine(ctx, err)
+			sleepFor(ctx, 200*time.Millisecond)
+			if ctx.Err() != nil {
 				return fmt.Errorf("steps %v did not finish in %s: %w", steps, timeout, err)
 			}
 			index = -1
@@ -70,7 +101,8 @@ func (r *auditRun) recordRefusal(ctx context.Context, step core.Step, expectedTe
 }
 
 // recordRetireRefusal orders a retire while a library client that knows only the source is connected, and kills one
-// leader meanwhile. No other fault runs, because a retire may drop a source that is lost. It reports whether it was refused.
+// leader meanwhile. No other fault runs, because a retire may drop a source that is lost. It reports whether it was
+// refused.
 func (r *auditRun) recordRetireRefusal(ctx context.Context, random *rand.Rand) bool {
 	r.faultMutex.Lock()
 	defer r.faultMutex.Unlock()
@@ -94,8 +126,8 @@ func (r *auditRun) recordRetireRefusal(ctx context.Context, random *rand.Rand) b
 	return r.recordRefusal(ctx, stepRetire, dependentGroup)
 }
 
-// retireBesideStockClient retires the source under faults, while an etcd client that knows only the source sends requests.
-// Once stopFaults has returned, that client must be served.
+// retireBesideStockClient retires the source under faults, while an etcd client that knows only the source sends
+// requests. Once stopFaults has returned, that client must be served.
 func (r *auditRun) retireBesideStockClient(ctx context.Context, stopFaults func()) {
 	dependent := r.createActor("dependent_stock")
 	defer r.connectStock(dependent, r.createStockConfig(r.getSite().Source.Endpoints))()

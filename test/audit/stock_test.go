@@ -13,16 +13,21 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+
+	"github.com/zorvanne/cutover/kv"
 )
 
-// stockDriver is etcd's own client. Any error of a write leaves its outcome unknown.
+// stockDriver is etcd's own client. Only two errors of a write promise that it had no effect.
 type stockDriver struct{ *clientv3.Client }
 
 func convertStockEntry(keyValue *mvccpb.KeyValue) entry {
 	if keyValue == nil {
 		return entry{}
 	}
-	return entry{string(keyValue.Key), string(keyValue.Value), keyValue.CreateRevision, keyValue.ModRevision, keyValue.Version}
+	return entry{
+		string(keyValue.Key), removePadding(keyValue.Value), keyValue.CreateRevision, keyValue.ModRevision,
+		keyValue.Version,
+	}
 }
 
 func convertStockEntries(keyValues []*mvccpb.KeyValue) (entries []entry) {
@@ -34,7 +39,14 @@ func convertStockEntries(keyValues []*mvccpb.KeyValue) (entries []entry) {
 
 func (d stockDriver) executeOperation(ctx context.Context, o *operation) error {
 	if !o.isRead() {
-		return d.executeWrite(ctx, o)
+		err := d.executeWrite(ctx, o)
+		if errors.Is(err, rpctypes.ErrTooManyRequests) {
+			o.Outcome = outcomeRejected
+		} else if errors.Is(err, rpctypes.ErrLeaseNotFound) && o.Kind != kindRevoke {
+			// clientv3 repeats a revocation, whose first copy may have ended the lease.
+			o.Outcome = outcomeLeaseNotFound
+		}
+		return err
 	}
 	err := d.readRange(ctx, o)
 	if errors.Is(err, rpctypes.ErrCompacted) {
@@ -53,6 +65,8 @@ func (d stockDriver) readRange(ctx context.Context, o *operation) error {
 		options = append(options, clientv3.WithSerializable())
 	case kindLeaderRead:
 		options = clientv3.WithFirstCreate()
+	case kindKeyRead:
+		options = nil
 	case kindPagedRead:
 		options = append(options, clientv3.WithLimit(pageSize))
 	}
@@ -61,7 +75,8 @@ func (d stockDriver) readRange(ctx context.Context, o *operation) error {
 		if err != nil {
 			return err
 		}
-		o.ReadRevision, o.Entries = cmp.Or(o.ReadRevision, page.Header.Revision), append(o.Entries, convertStockEntries(page.Kvs)...)
+		o.ReadRevision, o.Entries = cmp.Or(o.ReadRevision, page.Header.Revision),
+			append(o.Entries, convertStockEntries(page.Kvs)...)
 		if o.Kind != kindPagedRead || !page.More {
 			o.Revision = o.ReadRevision
 			return nil
@@ -71,17 +86,21 @@ func (d stockDriver) readRange(ctx context.Context, o *operation) error {
 }
 
 func (d stockDriver) executeWrite(ctx context.Context, o *operation) error {
-	op := clientv3.OpPut(o.Key, o.Value, clientv3.WithLease(clientv3.LeaseID(o.Lease)))
+	op := clientv3.OpPut(o.Key, addPadding(o.Value), clientv3.WithLease(clientv3.LeaseID(o.Lease)))
 	switch o.Kind {
 	case kindCompareAndSwap:
-		op = clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(o.Key), "=", o.ExpectedRevision)}, []clientv3.Op{op}, nil)
+		op = clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(o.Key), "=", o.ExpectedRevision)},
+			[]clientv3.Op{op}, nil)
 	case kindGuardedPut:
-		op = clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.CreateRevision(o.GuardKey), "=", o.ExpectedRevision)}, []clientv3.Op{op}, nil)
+		op = clientv3.OpTxn([]clientv3.Cmp{
+			clientv3.Compare(clientv3.CreateRevision(o.GuardKey), "=", o.ExpectedRevision),
+		}, []clientv3.Op{op}, nil)
 	case kindDelete:
 		op = clientv3.OpDelete(o.Key)
 	case kindTransaction:
 		op = clientv3.OpTxn(nil, []clientv3.Op{
-			clientv3.OpPut(o.Key, o.Value, clientv3.WithPrevKV()), clientv3.OpPut(o.Key+copySuffix, o.Value+copySuffix), clientv3.OpGet(o.Key, clientv3.WithPrefix()),
+			clientv3.OpPut(o.Key, o.Value, clientv3.WithPrevKV()), clientv3.OpPut(o.Key+copySuffix, o.Value+copySuffix),
+			clientv3.OpGet(o.Key, clientv3.WithPrefix()),
 		}, nil)
 	case kindRevoke:
 		response, err := d.Revoke(ctx, clientv3.LeaseID(o.Lease))
@@ -99,7 +118,8 @@ func (d stockDriver) executeWrite(ctx context.Context, o *operation) error {
 	case response.Txn() != nil:
 		o.Revision, o.HadEffect = response.Txn().Header.Revision, response.Txn().Succeeded
 		if results := response.Txn().Responses; o.Kind == kindTransaction {
-			o.Entries = append([]entry{convertStockEntry(results[0].GetResponsePut().PrevKv)}, convertStockEntries(results[2].GetResponseRange().Kvs)...)
+			o.Entries = append([]entry{convertStockEntry(results[0].GetResponsePut().PrevKv)},
+				convertStockEntries(results[2].GetResponseRange().Kvs)...)
 		}
 	case response.Del() != nil:
 		o.Revision, o.HadEffect = response.Del().Header.Revision, response.Del().Deleted > 0
@@ -108,7 +128,18 @@ func (d stockDriver) executeWrite(ctx context.Context, o *operation) error {
 }
 
 func (d stockDriver) runWatch(ctx context.Context, watch *watchRecord, onStart func(), deliver func([]entry)) {
-	options := []clientv3.OpOption{clientv3.WithPrefix(), clientv3.WithRev(watch.StartRevision), clientv3.WithProgressNotify(), clientv3.WithCreatedNotify()}
+	options := []clientv3.OpOption{
+		clientv3.WithRev(watch.StartRevision), clientv3.WithProgressNotify(), clientv3.WithCreatedNotify(),
+	}
+	if !watch.IsSingleKey {
+		options = append(options, clientv3.WithPrefix())
+	}
+	if watch.SkipsPuts {
+		options = append(options, clientv3.WithFilterPut())
+	}
+	if watch.SkipsDeletes {
+		options = append(options, clientv3.WithFilterDelete())
+	}
 	if watch.WithPrevious {
 		options = append(options, clientv3.WithPrevKV())
 	}
@@ -154,6 +185,16 @@ func (d stockDriver) sendGrant(ctx context.Context, ttl time.Duration) (id int64
 
 func (d stockDriver) renewLease(ctx context.Context, id int64) error {
 	_, err := d.KeepAliveOnce(ctx, clientv3.LeaseID(id))
+	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		return kv.ErrLeaseNotFound
+	}
+	return err
+}
+
+func (d stockDriver) compactHistory(ctx context.Context, revision int64) error {
+	ctx, cancel := context.WithTimeout(ctx, stockTimeout)
+	defer cancel()
+	_, err := d.Compact(ctx, revision)
 	return err
 }
 
@@ -207,7 +248,10 @@ func (d stockDriver) createContender(ctx context.Context, name string, ttl time.
 	if err != nil {
 		return nil, err
 	}
-	return stockContender{fmt.Sprintf("%s/%x", name, session.Lease()), session, concurrency.NewMutex(session, name), concurrency.NewElection(session, name)}, nil
+	return stockContender{
+		fmt.Sprintf("%s/%x", name, session.Lease()), session, concurrency.NewMutex(session, name),
+		concurrency.NewElection(session, name),
+	}, nil
 }
 
 // executeOperation leaves the Revision of a conflict at 0, because etcd's TryLock does not return it.

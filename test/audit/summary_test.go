@@ -34,8 +34,11 @@ func summarizeRecord(r *record) string {
 			}
 		}
 	}
-	summary := fmt.Sprintf("requests %v, acknowledged %v, final revision %d, %d watches, %d lock holds, %d leases; longest waits:",
-		outcomeCounts, countAcknowledgedKinds(r), r.FinalRevision, len(r.Watches), len(r.Holds), len(r.Leases))
+	summary := fmt.Sprintf(
+		"requests %v, acknowledged %v, final revision %d, %d watches, %d lock holds, %d leases, "+
+			"%d renewals on streams, %d faults; longest waits:",
+		outcomeCounts, countAcknowledgedKinds(r), r.FinalRevision, len(r.Watches), len(r.Holds), len(r.Leases),
+		len(r.Renewals), len(r.Faults))
 	for _, name := range slices.Sorted(maps.Keys(longest)) {
 		o := longest[name]
 		summary += fmt.Sprintf(" %s %.2fs (at %.1fs);", name, (o.End - o.Start).Seconds(), o.Start.Seconds())

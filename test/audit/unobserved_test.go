@@ -30,7 +30,8 @@ func checkDecisionsWithUnobservedNode(t *testing.T, binary string, isLeader bool
 		index := r.findSourceNode(isLeader)
 		node := r.testbed.Select(0, testbed.RoleSource)[index]
 		dependent := r.connectUnobservedClient(index)
-		if !r.recordRefusal(t.Context(), stepRetire, node.Name) || !strings.Contains(r.recorder.record.Refusals[0].Message, node.Name) {
+		if !r.recordRefusal(t.Context(), stepRetire, node.Name) ||
+			!strings.Contains(r.recorder.record.Refusals[0].Message, node.Name) {
 			t.Fatalf("retire ended as %+v, expected a refusal that names the node", r.recorder.record.Refusals[0])
 		}
 		r.requirePut(dependent)
@@ -40,7 +41,7 @@ func checkDecisionsWithUnobservedNode(t *testing.T, binary string, isLeader bool
 	t.Run("a cut link causes no detach", func(t *testing.T) {
 		r := startPromotedSite(t, binary)
 		dependent := r.connectUnobservedClient(r.findSourceNode(isLeader))
-		syncEpoch := r.getTargetConfiguration().Epoch
+		syncEpoch := r.getLatestConfiguration(testbed.RoleTarget).Epoch
 		defer r.testbed.Select(0, testbed.RoleBridge).Partition(fault.ClassLink)()
 		r.waitForForcedRollback(syncEpoch)
 		r.requirePut(dependent)
@@ -48,7 +49,7 @@ func checkDecisionsWithUnobservedNode(t *testing.T, binary string, isLeader bool
 	t.Run("a killed target causes a forced rollback", func(t *testing.T) {
 		r := startPromotedSite(t, binary)
 		dependent := r.connectUnobservedClient(r.findSourceNode(isLeader))
-		syncEpoch := r.getTargetConfiguration().Epoch
+		syncEpoch := r.getLatestConfiguration(testbed.RoleTarget).Epoch
 		defer r.testbed.Select(0, testbed.RoleTarget).Kill()()
 		r.waitForForcedRollback(syncEpoch)
 		r.requirePut(dependent)
@@ -58,11 +59,13 @@ func checkDecisionsWithUnobservedNode(t *testing.T, binary string, isLeader bool
 func (r *auditRun) waitForForcedRollback(syncEpoch replication.Epoch) {
 	r.requireSuccess(testbed.WaitUntil(r.t.Context(), progressTimeout, func(context.Context) error {
 		if slices.ContainsFunc(r.monitor.Sites[0].Source.GetView().Nodes, func(node cluster.NodeView) bool {
-			return node.Status != nil && node.Status.Control.Configuration.Epoch > syncEpoch && node.Status.Control.IsPrimary(r.getSite().Source.Name)
+			return node.Status != nil && node.Status.Control.Configuration.Epoch > syncEpoch &&
+				node.Status.Control.IsPrimary(r.getSite().Source.Name)
 		}) {
 			return nil
 		}
-		return fmt.Errorf("the target has configuration %+v, expected a forced rollback", r.getTargetConfiguration())
+		return fmt.Errorf("the target has configuration %+v, expected a forced rollback",
+			r.getLatestConfiguration(testbed.RoleTarget))
 	}))
 }
 
@@ -76,7 +79,9 @@ func startPromotedSite(t *testing.T, binary string) *auditRun {
 
 func (r *auditRun) findSourceNode(isLeader bool) (index int) {
 	r.requireSuccess(testbed.WaitUntil(r.t.Context(), progressTimeout, func(context.Context) error {
-		index = slices.IndexFunc(r.monitor.Sites[0].Source.GetView().Nodes, func(node cluster.NodeView) bool { return node.Status != nil && node.Status.IsLeader == isLeader })
+		index = slices.IndexFunc(r.monitor.Sites[0].Source.GetView().Nodes, func(node cluster.NodeView) bool {
+			return node.Status != nil && node.Status.IsLeader == isLeader
+		})
 		if index < 0 {
 			return fmt.Errorf("no source node reports IsLeader %v", isLeader)
 		}
@@ -86,19 +91,19 @@ func (r *auditRun) findSourceNode(isLeader bool) (index int) {
 }
 
 // connectUnobservedClient connects a client that knows only source node index, and replaces that node's endpoint
-// in the plan with a silent listener. A move delivers that plan to the orchestrator, and must name the node.
+// in the plan with an unresponsive listener. A move delivers that plan to the orchestrator, and must name the node.
 func (r *auditRun) connectUnobservedClient(index int) *actor {
 	dependent, source := r.createActor("dependent"), r.getSite().Source
 	source.Endpoints = source.Endpoints[index : index+1]
 	r.t.Cleanup(r.connectLibrary(dependent, groups[0], source))
 	r.requirePut(dependent)
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	unresponsive, err := net.Listen("tcp", "127.0.0.1:0")
 	r.requireSuccess(err)
-	r.t.Cleanup(func() { _ = silent.Close() })
+	r.t.Cleanup(func() { _ = unresponsive.Close() })
 	r.monitor.Orchestrator.ReplacePlan = true
 	planned := &r.testbed.Plan.Sites[0].Source
 	planned.Endpoints = slices.Clone(planned.Endpoints)
-	planned.Endpoints[index] = silent.Addr().String()
+	planned.Endpoints[index] = unresponsive.Addr().String()
 	name := r.testbed.Select(0, testbed.RoleSource)[index].Name
 	r.requireSuccess(testbed.WaitUntil(r.t.Context(), progressTimeout, func(ctx context.Context) error {
 		progress, err := r.recordStep(ctx, stepMoveAll)
@@ -112,7 +117,8 @@ func (r *auditRun) connectUnobservedClient(index int) *actor {
 
 func (r *auditRun) requirePut(a *actor) {
 	r.t.Helper()
-	if put := a.recordOperation(operation{Kind: kindPut, Key: dataPrefix + a.name, Value: a.createValue(0)}, 0); !put.HadEffect {
+	if put := a.recordOperation(operation{Kind: kindPut, Key: dataPrefix + a.name, Value: a.createValue(0)},
+		0); !put.HadEffect {
 		r.t.Fatalf("%+v, expected an acknowledged put", put)
 	}
 }

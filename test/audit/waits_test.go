@@ -25,7 +25,9 @@ func listOutages(r *record) []faultRecord {
 	outages := slices.Clone(r.Faults)
 	for index, fault := range r.Faults {
 		// r.Operations is in the order of completion.
-		if next := slices.IndexFunc(r.Operations, func(o operation) bool { return o.Start >= fault.End && o.Kind == kindPut && o.HadEffect }); next >= 0 {
+		if next := slices.IndexFunc(r.Operations, func(o operation) bool {
+			return o.Start >= fault.End && o.Kind == kindPut && o.HadEffect
+		}); next >= 0 {
 			outages[index].End = r.Operations[next].End
 		}
 		outages[index].End += recoveryTime
@@ -33,16 +35,20 @@ func listOutages(r *record) []faultRecord {
 	return outages
 }
 
-// isCoveredByP5 reports whether o is a request of a library client that is never stalled, and met no outage or one covered one.
+// isCoveredByP5 reports whether o is a request of a library client that is never stalled, and met no outage or one
+// covered one.
 func isCoveredByP5(outages []faultRecord, o *operation) bool {
 	if !o.isSingleRequest() || !strings.HasPrefix(o.Client, "library") {
 		return false
 	}
-	faults := slices.DeleteFunc(slices.Clone(outages), func(f faultRecord) bool { return f.Start > o.End || f.End < o.Start })
+	faults := slices.DeleteFunc(slices.Clone(outages), func(f faultRecord) bool {
+		return f.Start > o.End || f.End < o.Start
+	})
 	return len(faults) == 0 || len(faults) == 1 && faults[0].IsCovered
 }
 
-// checkWaits requires P5 of a record that lists all its faults. sumStalls returns for how long the machine stalled in an interval.
+// checkWaits requires P5 of a record that lists all its faults. sumStalls returns for how long the machine stalled in
+// an interval.
 func checkWaits(r *record, sumStalls func(start, end time.Duration) time.Duration) (violations []violation) {
 	outages := listOutages(r)
 	for _, o := range r.Operations {
@@ -50,8 +56,10 @@ func checkWaits(r *record, sumStalls func(start, end time.Duration) time.Duratio
 			continue
 		}
 		if stalled := sumStalls(o.Start, o.End); o.End-o.Start-stalled > maxWait {
-			violations = append(violations, violation{"P5 wait", fmt.Sprintf("a %s of %s waited from %v to %v with %v of stalls, expected at most %v",
-				o.Kind, o.Client, o.Start, o.End, stalled, maxWait)})
+			violations = append(violations,
+				violation{"P5 wait",
+					fmt.Sprintf("a %s of %s waited from %v to %v with %v of stalls, expected at most %v",
+						o.Kind, o.Client, o.Start, o.End, stalled, maxWait)})
 		}
 	}
 	return violations
@@ -75,15 +83,19 @@ func TestOnlyStallsAndUncoveredFaultsExcuseAWait(t *testing.T) {
 		{"long stall", nil, time.Second, true},
 		{"two faults", []faultRecord{covered, covered}, 0, true},
 		{"uncovered fault", []faultRecord{{End: time.Second}}, 0, true},
-		{"outage that outlasts an uncovered fault", []faultRecord{{Start: -time.Minute, End: -5 * time.Second}}, 0, true},
-		{"outage that outlasts a covered fault", []faultRecord{{Start: -time.Minute, End: -5 * time.Second, IsCovered: true}}, 0, false},
+		{"outage that outlasts an uncovered fault", []faultRecord{{Start: -time.Minute, End: -5 * time.Second}}, 0,
+			true},
+		{"outage that outlasts a covered fault",
+			[]faultRecord{{Start: -time.Minute, End: -5 * time.Second, IsCovered: true}}, 0, false},
 		{"uncovered fault with a later write", []faultRecord{{Start: -time.Minute, End: -20 * time.Second}}, 0, false},
 	} {
 		r := &record{Faults: planted.faults, Operations: []operation{
 			{Client: "library-0", Kind: kindPut, Start: -10 * time.Second, End: -9 * time.Second, HadEffect: true},
 			{Client: "library-0", Kind: kindPut, End: maxWait + time.Second, HadEffect: true},
 		}}
-		if violations := checkWaits(r, func(_, _ time.Duration) time.Duration { return planted.stalled }); (len(violations) == 0) != planted.isValid {
+		if violations := checkWaits(r, func(_, _ time.Duration) time.Duration {
+			return planted.stalled
+		}); (len(violations) == 0) != planted.isValid {
 			t.Errorf("%s: violations are %v, expected none: %t", planted.name, violations, planted.isValid)
 		}
 	}

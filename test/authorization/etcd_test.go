@@ -39,7 +39,9 @@ func (s *site) loadTLSConfig(t *testing.T, name string) *tls.Config {
 }
 
 func (s *site) connectEtcd(t *testing.T, address, name string) *clientv3.Client {
-	connected, err := clientv3.New(clientv3.Config{Endpoints: []string{"https://" + address}, TLS: s.loadTLSConfig(t, name), Logger: zap.NewNop()})
+	connected, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{"https://" + address}, TLS: s.loadTLSConfig(t, name), Logger: zap.NewNop(),
+	})
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { _ = connected.Close() })
 	return connected
@@ -77,11 +79,12 @@ func (s *site) checkEtcdPath(t *testing.T, address string) {
 	foreignLeader := &v3electionpb.LeaderKey{Key: []byte(secretKey), Rev: revision}
 	deniedWatch := <-writer.Watch(ctx, "/secrets/", clientv3.WithPrefix(), clientv3.WithRev(revision))
 	for name, err := range map[string]error{
-		"get":        getError(writer.Get(ctx, secretKey)),
-		"range end":  getError(writer.Get(ctx, "/billing/", clientv3.WithFromKey(), clientv3.WithCountOnly())),
-		"put":        getError(writer.Put(ctx, "/config/a", "", clientv3.WithPrevKV())),
-		"delete":     getError(writer.Delete(ctx, "/", clientv3.WithPrefix())),
-		"compare":    getError(writer.Txn(ctx).If(clientv3.Compare(clientv3.Value(secretKey), "=", secretValue)).Commit()),
+		"get":       getError(writer.Get(ctx, secretKey)),
+		"range end": getError(writer.Get(ctx, "/billing/", clientv3.WithFromKey(), clientv3.WithCountOnly())),
+		"put":       getError(writer.Put(ctx, "/config/a", "", clientv3.WithPrevKV())),
+		"delete":    getError(writer.Delete(ctx, "/", clientv3.WithPrefix())),
+		"compare": getError(
+			writer.Txn(ctx).If(clientv3.Compare(clientv3.Value(secretKey), "=", secretValue)).Commit()),
 		"nested":     getError(writer.Txn(ctx).Else(nested).Commit()),
 		"watch":      deniedWatch.Err(),
 		"attach":     getError(writer.Put(ctx, "/billing/a", "", clientv3.WithLease(foreign.ID))),
@@ -96,11 +99,12 @@ func (s *site) checkEtcdPath(t *testing.T, address string) {
 		"snapshot":   receiveError(pb.NewMaintenanceClient(connection).Snapshot(ctx, &pb.SnapshotRequest{})),
 		"lock":       getError(locks.Lock(ctx, &v3lockpb.LockRequest{Name: []byte("/secrets"), Lease: int64(own.ID)})),
 		"unlock":     getError(locks.Unlock(ctx, &v3lockpb.UnlockRequest{Key: []byte(secretKey)})),
-		"campaign":   getError(elections.Campaign(ctx, &v3electionpb.CampaignRequest{Name: []byte("/secrets"), Lease: int64(own.ID)})),
-		"proclaim":   getError(elections.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: foreignLeader})),
-		"resign":     getError(elections.Resign(ctx, &v3electionpb.ResignRequest{Leader: foreignLeader})),
-		"leader":     getError(elections.Leader(ctx, &v3electionpb.LeaderRequest{Name: []byte("/secrets")})),
-		"observe":    receiveError(elections.Observe(ctx, &v3electionpb.LeaderRequest{Name: []byte("/secrets")})),
+		"campaign": getError(elections.Campaign(ctx,
+			&v3electionpb.CampaignRequest{Name: []byte("/secrets"), Lease: int64(own.ID)})),
+		"proclaim": getError(elections.Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: foreignLeader})),
+		"resign":   getError(elections.Resign(ctx, &v3electionpb.ResignRequest{Leader: foreignLeader})),
+		"leader":   getError(elections.Leader(ctx, &v3electionpb.LeaderRequest{Name: []byte("/secrets")})),
+		"observe":  receiveError(elections.Observe(ctx, &v3electionpb.LeaderRequest{Name: []byte("/secrets")})),
 
 		"the reader's put":   getError(reader.Put(ctx, secretKey, "")),
 		"the reader's grant": getError(reader.Grant(ctx, 60)),
@@ -142,20 +146,23 @@ func (s *site) checkJSON(t *testing.T, address string) {
 		{"POST", "/v3/kv/range", `{"key": "` + encodedOwnKey + `"}`, http.StatusOK, "header"},
 		{"POST", "/v3/kv/range", `{"key": "` + encodedSecretKey + `"}`, http.StatusForbidden, "permission denied"},
 		{"POST", "/v3beta/kv/put", `{"key": "` + encodedSecretKey + `"}`, http.StatusForbidden, "permission denied"},
-		{"POST", "/v3/watch", `{"create_request": {"key": "` + encodedSecretKey + `"}}`, http.StatusOK, "permission denied"},
+		{"POST", "/v3/watch", `{"create_request": {"key": "` + encodedSecretKey + `"}}`, http.StatusOK,
+			"permission denied"},
 		{"POST", "/v3/maintenance/snapshot", `{}`, http.StatusForbidden, "permission denied"},
 		{"GET", "/health", "", http.StatusOK, `"health":"true"`},
 	} {
-		request, err := http.NewRequestWithContext(newContext(t), call.method, "https://"+address+call.path, strings.NewReader(call.body))
+		request, err := http.NewRequestWithContext(newContext(t), call.method, "https://"+address+call.path,
+			strings.NewReader(call.body))
 		testsupport.RequireNoError(t, err)
 		response, err := transport.RoundTrip(request)
 		testsupport.RequireNoError(t, err)
 		// A watch's body does not end, so only its first line is read.
 		line, err := bufio.NewReader(response.Body).ReadString('\n')
 		_ = response.Body.Close()
-		if err != nil && !errors.Is(err, io.EOF) || response.StatusCode != call.expectedStatus || !strings.Contains(line, call.expectedText) {
-			t.Errorf("%s %s returned %d, %q and %v; expected %d and %q", call.path, call.body, response.StatusCode, line, err,
-				call.expectedStatus, call.expectedText)
+		if err != nil && !errors.Is(err, io.EOF) || response.StatusCode != call.expectedStatus ||
+			!strings.Contains(line, call.expectedText) {
+			t.Errorf("%s %s returned %d, %q and %v; expected %d and %q", call.path, call.body, response.StatusCode,
+				line, err, call.expectedStatus, call.expectedText)
 		}
 	}
 }
@@ -173,9 +180,11 @@ func (s *site) checkNarrowing(t *testing.T, address string) {
 		t.Errorf("a read beyond the new limits returned %v; expected a denial", err)
 	}
 	testsupport.RequireNoError(t, testbed.WaitUntil(ctx, waitTimeout, func(context.Context) error {
-		_, err := pb.NewKVClient(previous.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("/config/a")}, grpc.WaitForReady(false))
+		_, err := pb.NewKVClient(previous.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte("/config/a")},
+			grpc.WaitForReady(false))
 		if status.Code(err) != codes.Unavailable {
-			return fmt.Errorf("a read with the revoked certificate returned %v; expected Unavailable", err) //nolint:errorlint // err may be nil
+			//nolint:errorlint // err may be nil
+			return fmt.Errorf("a read with the revoked certificate returned %v; expected Unavailable", err)
 		}
 		return nil
 	}))

@@ -48,8 +48,10 @@ func (s *site) checkLibraryPath(t *testing.T, config client.Config) {
 	secret, foreignID := kv.SingleKey(secretKey), foreignLease.GetID()
 	ownPut := kv.Op{Put: &kv.PutRequest{Key: []byte("/billing/a")}}
 	denied := map[string]*kv.Request{
-		"get":         {Op: kv.Op{Range: &kv.RangeRequest{Keys: secret}}},
-		"range end":   {Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.KeyRange{Key: []byte("/billing/"), End: []byte{0}}}}},
+		"get": {Op: kv.Op{Range: &kv.RangeRequest{Keys: secret}}},
+		"range end": {
+			Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.KeyRange{Key: []byte("/billing/"), End: []byte{0}}}},
+		},
 		"put":         {Op: kv.Op{Put: &kv.PutRequest{Key: secret.Key, ReturnPrevious: true}}},
 		"read prefix": {Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.Prefix("/config/")}}},
 		"compare": {Op: kv.Op{Txn: &kv.TxnRequest{
@@ -80,8 +82,10 @@ func (s *site) checkLibraryPath(t *testing.T, config client.Config) {
 	requireDenial(t, "watch", err)
 	_, err = reader.Put(ctx, secretKey, nil)
 	requireDenial(t, "the reader's put", err)
-	if stored, revision, err := reader.Get(ctx, secretKey); err != nil || string(stored.Value) != secretValue || revision != secretRevision {
-		t.Errorf("the reader got %v at revision %d, and %v; expected no change since revision %d", stored, revision, err, secretRevision)
+	if stored, revision, err := reader.Get(ctx, secretKey); err != nil || string(stored.Value) != secretValue ||
+		revision != secretRevision {
+		t.Errorf("the reader got %v at revision %d, and %v; expected no change since revision %d", stored, revision,
+			err, secretRevision)
 	}
 
 	lease, err := writer.Grant(ctx, time.Minute)
@@ -107,7 +111,8 @@ func (s *site) checkRecordedReplies(t *testing.T, config client.Config) {
 	ctx, id := newContext(t), kv.RequestID{Writer: kv.WriterID(rand.Uint64() | 1), Sequence: 1}
 	sendPut := func(name, key string) *kv.Response {
 		put := &kv.PutRequest{Key: []byte(key), Value: []byte(secretValue), ReturnPrevious: true}
-		response, err := s.connectLibrary(t, config, name).Relay(ctx, &kv.Request{Op: kv.Op{Put: put}, ID: id, OldestPending: 1})
+		response, err := s.connectLibrary(t, config, name).Relay(ctx,
+			&kv.Request{Op: kv.Op{Put: put}, ID: id, OldestPending: 1})
 		testsupport.RequireNoError(t, err)
 		return response
 	}
@@ -116,7 +121,8 @@ func (s *site) checkRecordedReplies(t *testing.T, config client.Config) {
 	}
 	first, repeated := sendPut(writerName, "/billing/new"), sendPut(writerName, "/billing/new")
 	if first.Result.Put.Previous != nil || repeated.Revision != first.Revision {
-		t.Errorf("the put returned %+v at revision %d, and its retry revision %d; expected no previous value, and one revision",
+		t.Errorf("the put returned %+v at revision %d, and its retry revision %d; expected no previous value, and "+
+			"one revision",
 			first.Result.Put.Previous, first.Revision, repeated.Revision)
 	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -36,14 +37,10 @@ type site struct {
 }
 
 func startSite(t *testing.T, config testbed.Config) *site {
-	testsupport.SkipIfShort(t)
 	s := &site{directory: t.TempDir()}
-	config.Binary, config.Directory, config.SiteCount, config.TLS = os.Args[0], s.directory, 1, true
+	config.Directory, config.TLS = s.directory, true
 	config.Settings = plan.Settings{BakeTime: new(time.Millisecond)}
-	var err error
-	s.Testbed, err = testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(t, err)
-	t.Cleanup(func() { s.Close() })
+	s.Testbed = testsite.Start(t, config)
 	s.runCerts(t, writerName, "--write", "/billing/", "--read", "/config/")
 	s.runCerts(t, neighborName, "--write", "/search/")
 	s.runCerts(t, readerName, "--read-all")
@@ -53,7 +50,8 @@ func startSite(t *testing.T, config testbed.Config) *site {
 func (s *site) runCerts(t *testing.T, name string, flags ...string) {
 	t.Helper()
 	arguments := []string{"certs", "--plan", filepath.Join(s.directory, testbed.PlanFile), "client/site-1/" + name}
-	if output, err := exec.CommandContext(t.Context(), os.Args[0], append(arguments, flags...)...).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), os.Args[0],
+		append(arguments, flags...)...).CombinedOutput(); err != nil {
 		t.Fatalf("cutover %v: %v\n%s", slices.Concat(arguments, flags), err, output)
 	}
 }
@@ -90,15 +88,21 @@ func newContext(t *testing.T) context.Context {
 func TestLimitsHoldOnEveryPathThroughAMigration(t *testing.T) {
 	s := startSite(t, testbed.Config{GatewayCount: 1, Groups: []string{"default"}})
 	planned := s.Plan.Sites[0]
-	source := client.Config{Direct: true, Clusters: []client.Cluster{{Protocol: "v1", Endpoints: planned.Source.Endpoints}}}
-	target := client.Config{Direct: true, Clusters: []client.Cluster{{Protocol: "v2", Endpoints: planned.Target.Endpoints}}}
+	source := client.Config{
+		Direct: true, Clusters: []client.Cluster{{Protocol: "v1", Endpoints: planned.Source.Endpoints}},
+	}
+	target := client.Config{
+		Direct: true, Clusters: []client.Cluster{{Protocol: "v2", Endpoints: planned.Target.Endpoints}},
+	}
 	relayed := client.Config{Gateways: planned.ListDedicatedGateways()}
 	translated := client.Config{Direct: true, Clusters: []client.Cluster{{Protocol: "v1", Endpoints: relayed.Gateways}}}
 	checkPaths := func(phase string, libraryPaths map[string]client.Config) {
 		for name, config := range libraryPaths {
 			t.Run(phase+"/library/"+name, func(t *testing.T) { s.checkLibraryPath(t, config) })
 		}
-		for name, address := range map[string]string{"node": planned.Source.Endpoints[0], "gateway": relayed.Gateways[0]} {
+		for name, address := range map[string]string{
+			"node": planned.Source.Endpoints[0], "gateway": relayed.Gateways[0],
+		} {
 			t.Run(phase+"/etcd/"+name, func(t *testing.T) { s.checkEtcdPath(t, address) })
 		}
 	}
@@ -107,6 +111,8 @@ func TestLimitsHoldOnEveryPathThroughAMigration(t *testing.T) {
 	s.runStep(t, core.ActionRun)
 	checkPaths("promoted", map[string]client.Config{"v1": source, "v2": target, "relayed": relayed})
 	s.runStep(t, core.ActionRetire)
-	checkPaths("retired", map[string]client.Config{"v1": source, "v2": target, "relayed": relayed, "translated": translated})
+	checkPaths("retired", map[string]client.Config{
+		"v1": source, "v2": target, "relayed": relayed, "translated": translated,
+	})
 	t.Run("narrowing", func(t *testing.T) { s.checkNarrowing(t, relayed.Gateways[0]) })
 }

@@ -15,7 +15,8 @@ func TestLimitsHoldInFrontOfStockEtcd(t *testing.T) {
 			t.Parallel()
 			// .ci/install-tools builds these.
 			programs := &testbed.EtcdPrograms{
-				Source: "../../bin/etcd", Target: "../../bin/etcd", Etcdutl: "../../bin/etcdutl", IsTargetV2: isTargetV2,
+				Source: "../../bin/etcd", Target: "../../bin/etcd", Etcdutl: "../../bin/etcdutl",
+				IsTargetV2: isTargetV2,
 			}
 			s := startSite(t, testbed.Config{GatewayCount: 1, Etcd: programs})
 			address := s.Plan.Sites[0].Gateways[0].Address

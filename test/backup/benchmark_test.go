@@ -45,7 +45,10 @@ func writeLargeSnapshot(b *testing.B) string {
 		for index := 0; index < keyCount && err == nil; index++ {
 			_, _ = random.Read(value) // It cannot fail.
 			revision := kv.Revision(2 + index)
-			pair := kv.KeyValue{Key: fmt.Appendf(nil, "/registry/objects/%014d", order[index]), Value: value, CreateRevision: revision, ModRevision: revision, Version: 1}
+			pair := kv.KeyValue{
+				Key: fmt.Appendf(nil, "/registry/objects/%014d", order[index]), Value: value, CreateRevision: revision,
+				ModRevision: revision, Version: 1,
+			}
 			if index < leaseCount {
 				pair.Lease = kv.LeaseID(1 + index)
 			}
@@ -56,7 +59,8 @@ func writeLargeSnapshot(b *testing.B) string {
 	file, err := os.Create(filepath.Join(b.TempDir(), "large.db"))
 	testsupport.RequireNoError(b, err)
 	output := bufio.NewWriterSize(file, 1<<20)
-	testsupport.RequireNoError(b, errors.Join(snapshot.Write(output, contents), output.Flush(), file.Sync(), file.Close()))
+	testsupport.RequireNoError(b,
+		errors.Join(snapshot.Write(output, contents), output.Flush(), file.Sync(), file.Close()))
 	return file.Name()
 }
 
@@ -69,8 +73,9 @@ func startEmptyCluster(b *testing.B, protocol string, nodeCount int) (endpoints 
 	var children []*testbed.Child
 	for index, address := range addresses[:nodeCount] {
 		name := fmt.Sprint("n", index)
-		children = append(children, startProgram(b, os.Args[0], "serve", "node", "--version", protocol, "--cluster", "large", "--name", name,
-			"--data-dir", filepath.Join(directory, name), "--listen", address, "--peers", strings.Join(peers, ",")))
+		children = append(children,
+			startProgram(b, os.Args[0], "serve", "node", "--version", protocol, "--cluster", "large", "--name", name,
+				"--data-dir", filepath.Join(directory, name), "--listen", address, "--peers", strings.Join(peers, ",")))
 	}
 	return addresses[:nodeCount], func() {
 		for _, child := range children {
@@ -101,7 +106,8 @@ func measureWrites(b *testing.B, library *client.Client, step func()) {
 		writers.Go(func() {
 			for due := time.Now().Add(rand.N(writeInterval)); ctx.Err() == nil; due = due.Add(writeInterval) {
 				time.Sleep(time.Until(due))
-				if _, err := library.Put(b.Context(), fmt.Sprintf("/registry/objects/%014d", rand.N(keyCount)), make([]byte, valueBytes)); err != nil {
+				if _, err := library.Put(b.Context(), fmt.Sprintf("/registry/objects/%014d", rand.N(keyCount)),
+					make([]byte, valueBytes)); err != nil {
 					b.Error(err)
 				}
 				byWriter[index] = append(byWriter[index], time.Since(due))
@@ -114,10 +120,12 @@ func measureWrites(b *testing.B, library *client.Client, step func()) {
 	latencies := slices.Concat(byWriter...)
 	slices.Sort(latencies)
 	count := len(latencies)
-	fmt.Printf("%32s %d writes: median %v, p99 %v, longest %v\n", "", count, latencies[count/2], latencies[count*99/100], latencies[count-1])
+	fmt.Printf("%32s %d writes: median %v, p99 %v, longest %v\n", "", count, latencies[count/2],
+		latencies[count*99/100], latencies[count-1])
 }
 
-// BenchmarkRestore times each load from the start of its first process until the cluster has answered a read. Run it with -benchtime 3x.
+// BenchmarkRestore times each load from the start of its first process until the cluster has answered a read. Run it
+// with -benchtime 3x.
 func BenchmarkRestore(b *testing.B) {
 	path := writeLargeSnapshot(b)
 	for _, nodeCount := range []int{1, 3} {
@@ -127,8 +135,12 @@ func BenchmarkRestore(b *testing.B) {
 				measureStep(b, "etcdutl and etcd's boot", func() { _, stop = startEtcd(b, nodeCount, path) })
 				stop()
 				for _, protocol := range []string{"v1", "v2"} {
-					for _, command := range [][]string{{"restore", "--sole-cluster", "--longest-ttl", "1h"}, {"import"}} {
-						measureStep(b, command[0]+" into "+protocol, func() { _, _, stop = loadCluster(b, protocol, nodeCount, append(command, path)) })
+					for _, command := range [][]string{
+						{"restore", "--sole-cluster", "--longest-ttl", "1h"}, {"import"},
+					} {
+						measureStep(b, command[0]+" into "+protocol, func() {
+							_, _, stop = loadCluster(b, protocol, nodeCount, append(command, path))
+						})
 						stop()
 					}
 				}
@@ -137,11 +149,14 @@ func BenchmarkRestore(b *testing.B) {
 	}
 }
 
-func loadCluster(b *testing.B, protocol string, nodeCount int, command []string) (library *client.Client, flags []string, stop func()) {
+func loadCluster(
+	b *testing.B, protocol string, nodeCount int, command []string,
+) (library *client.Client, flags []string, stop func()) {
 	endpoints, stopCluster := startEmptyCluster(b, protocol, nodeCount)
 	flags = []string{"--endpoints", strings.Join(endpoints, ","), "--protocol", protocol}
 	requireProgram(b, "", os.Args[0], slices.Concat(command, flags)...)
-	library, err := client.New(newContext(b), client.Config{Clusters: []client.Cluster{{Protocol: protocol, Endpoints: endpoints}}})
+	library, err := client.New(newContext(b),
+		client.Config{Clusters: []client.Cluster{{Protocol: protocol, Endpoints: endpoints}}})
 	testsupport.RequireNoError(b, err)
 	if pair, _, err := library.Get(newContext(b), "key"); err != nil {
 		b.Fatalf("a read got %v with error %v", pair, err)
@@ -160,7 +175,9 @@ func BenchmarkBackup(b *testing.B) {
 	for b.Loop() {
 		measureWrites(b, library, func() { measureStep(b, "no backup", func() { time.Sleep(15 * time.Second) }) })
 		measureWrites(b, library, func() {
-			measureStep(b, "backup", func() { requireProgram(b, "", os.Args[0], append([]string{"backup", path}, flags...)...) })
+			measureStep(b, "backup", func() {
+				requireProgram(b, "", os.Args[0], append([]string{"backup", path}, flags...)...)
+			})
 		})
 		measureStep(b, "verify", func() { requireProgram(b, "", os.Args[0], "backup", "verify", path) })
 	}

@@ -23,6 +23,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -40,7 +41,8 @@ func newKubernetes(t *testing.T) *kubernetes {
 	testsupport.RequireNoError(t, err)
 	encoded := pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(key)})
 	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(k.directory, "accounts.key"), encoded, 0o600))
-	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(k.directory, "tokens.csv"), []byte(k.token+",test,test,system:masters\n"), 0o600))
+	testsupport.RequireNoError(t,
+		os.WriteFile(filepath.Join(k.directory, "tokens.csv"), []byte(k.token+",test,test,system:masters\n"), 0o600))
 	return k
 }
 
@@ -48,10 +50,13 @@ func (k *kubernetes) startServer(endpoints []string) (stop func()) {
 	host, port, err := net.SplitHostPort(k.address)
 	testsupport.RequireNoError(k.t, err)
 	keyPath := filepath.Join(k.directory, "accounts.key")
-	server := startProgram(k.t, findTool(k.t, "kubernetes/bin/kube-apiserver"), "--etcd-servers=http://"+strings.Join(endpoints, ",http://"),
-		"--bind-address="+host, "--advertise-address="+host, "--secure-port="+port, "--endpoint-reconciler-type=none", "--cert-dir="+k.directory,
+	server := startProgram(k.t, testsite.FindTool(k.t, "kubernetes/bin/kube-apiserver"),
+		"--etcd-servers=http://"+strings.Join(endpoints, ",http://"),
+		"--bind-address="+host, "--advertise-address="+host, "--secure-port="+port, "--endpoint-reconciler-type=none",
+		"--cert-dir="+k.directory,
 		"--token-auth-file="+filepath.Join(k.directory, "tokens.csv"), "--service-cluster-ip-range=10.0.0.0/24",
-		"--service-account-key-file="+keyPath, "--service-account-signing-key-file="+keyPath, "--service-account-issuer=https://"+k.address)
+		"--service-account-key-file="+keyPath, "--service-account-signing-key-file="+keyPath,
+		"--service-account-issuer=https://"+k.address)
 	for _, path := range []string{"/readyz", "/api/v1/namespaces/default"} {
 		waitUntil(k.t, func(ctx context.Context) error {
 			_, err := k.sendRequest(ctx, http.MethodGet, path, "")
@@ -73,7 +78,9 @@ func (k *kubernetes) sendRequest(ctx context.Context, method, path, body string)
 		return "", err
 	}
 	request.Header = http.Header{"Authorization": {"Bearer " + k.token}, "Content-Type": {"application/json"}}
-	response, err := (&http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{
+		TLSClientConfig: &tls.Config{RootCAs: roots}, DisableKeepAlives: true,
+	}).RoundTrip(request)
 	if err != nil {
 		return "", err
 	}
@@ -92,12 +99,15 @@ func (k *kubernetes) requireResponse(method, path, body string) string {
 	return text
 }
 
-// writeObjects leaves a ConfigMap, an Event, which has a lease, and a deletion in the history. It returns the ConfigMap with its resourceVersion.
+// writeObjects leaves a ConfigMap, an Event, which has a lease, and a deletion in the history. It returns the ConfigMap
+// with its resourceVersion.
 func (k *kubernetes) writeObjects(name string) string {
-	k.requireResponse(http.MethodPost, "/api/v1/namespaces/default/events", `{"metadata":{"name":"`+name+`"},"involvedObject":{"namespace":"default"}}`)
+	k.requireResponse(http.MethodPost, "/api/v1/namespaces/default/events",
+		`{"metadata":{"name":"`+name+`"},"involvedObject":{"namespace":"default"}}`)
 	k.requireResponse(http.MethodPost, configMapsPath, `{"metadata":{"name":"deleted"}}`)
 	k.requireResponse(http.MethodDelete, configMapsPath+"/deleted", "")
-	return k.requireResponse(http.MethodPost, configMapsPath, `{"metadata":{"name":"`+name+`"},"data":{"store":"`+name+`"}}`)
+	return k.requireResponse(http.MethodPost, configMapsPath,
+		`{"metadata":{"name":"`+name+`"},"data":{"store":"`+name+`"}}`)
 }
 
 // dumpStore lists the revision, every key, every lease with its keys, and every event from revision first on.
@@ -107,7 +117,8 @@ func dumpStore(t *testing.T, endpoints []string, first int64) (lines []string) {
 	response, err := etcd.Get(ctx, "", clientv3.WithPrefix())
 	testsupport.RequireNoError(t, err)
 	for _, pair := range response.Kvs {
-		lines = append(lines, fmt.Sprintf("key %q %d %d %d %x %x", pair.Key, pair.CreateRevision, pair.ModRevision, pair.Version, pair.Lease, pair.Value))
+		lines = append(lines, fmt.Sprintf("key %q %d %d %d %x %x", pair.Key, pair.CreateRevision, pair.ModRevision,
+			pair.Version, pair.Lease, pair.Value))
 	}
 	leases, err := etcd.Leases(ctx)
 	testsupport.RequireNoError(t, err)
@@ -124,7 +135,8 @@ func dumpStore(t *testing.T, endpoints []string, first int64) (lines []string) {
 	for batch := range etcd.Watch(ctx, "", clientv3.WithPrefix(), clientv3.WithRev(first)) {
 		testsupport.RequireNoError(t, batch.Err())
 		for _, event := range batch.Events {
-			lines = append(lines, fmt.Sprintf("event %d %v %q %x", event.Kv.ModRevision, event.Type, event.Kv.Key, event.Kv.Value))
+			lines = append(lines,
+				fmt.Sprintf("event %d %v %q %x", event.Kv.ModRevision, event.Type, event.Kv.Key, event.Kv.Value))
 		}
 		if count := len(batch.Events); count > 0 && batch.Events[count-1].Kv.ModRevision >= response.Header.Revision {
 			return append(lines, fmt.Sprint("revision ", response.Header.Revision))
@@ -136,7 +148,7 @@ func dumpStore(t *testing.T, endpoints []string, first int64) (lines []string) {
 
 func TestKubernetesDataMovesFromStockEtcdAndBack(t *testing.T) {
 	const compaction = 20
-	k, etcdctl := newKubernetes(t), findTool(t, "etcdctl")
+	k, etcdctl := newKubernetes(t), testsite.FindTool(t, "etcdctl")
 	stock, stopStock := startEtcd(t, 1, "")
 	stopServer := k.startServer(stock)
 	objects := map[string]string{"stock": k.writeObjects("stock")}

@@ -17,18 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
-
-// findTool returns the path of a file that .ci/install-tools puts in bin/.
-func findTool(t testing.TB, name string) string {
-	t.Helper()
-	path := filepath.Join("..", "..", "bin", name)
-	if _, err := os.Stat(path); err != nil {
-		t.Fatalf("%v; run .ci/install-tools", err)
-	}
-	return path
-}
 
 // findFreeAddresses returns distinct loopback addresses.
 func findFreeAddresses(t testing.TB, count int) (addresses []string) {
@@ -43,7 +34,10 @@ func findFreeAddresses(t testing.TB, count int) (addresses []string) {
 
 func startProgram(t testing.TB, binary string, arguments ...string) *testbed.Child {
 	t.Helper()
-	child, err := testbed.StartChild(binary, arguments, filepath.Join(t.TempDir(), "stderr.log"), func(output io.Reader) { _, _ = io.Copy(io.Discard, output) })
+	child, err := testbed.StartChild(binary, arguments, filepath.Join(t.TempDir(), "stderr.log"),
+		func(output io.Reader) {
+			_, _ = io.Copy(io.Discard, output)
+		})
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(child.Kill)
 	return child
@@ -57,7 +51,8 @@ func newEtcdClient(t testing.TB, endpoints ...string) *clientv3.Client {
 	return etcd
 }
 
-// startEtcd returns once a stock cluster of memberCount members serves. If snapshotPath is set, etcdutl first restores it for each member.
+// startEtcd returns once a stock cluster of memberCount members serves. If snapshotPath is set, etcdutl first restores
+// it for each member.
 func startEtcd(t testing.TB, memberCount int, snapshotPath string) (endpoints []string, stop func()) {
 	t.Helper()
 	addresses, directory := findFreeAddresses(t, 2*memberCount), t.TempDir()
@@ -66,17 +61,19 @@ func startEtcd(t testing.TB, memberCount int, snapshotPath string) (endpoints []
 	for index, peer := range addresses[memberCount:] {
 		members = append(members, fmt.Sprintf("m%d=http://%s", index, peer))
 	}
-	etcdutl := findTool(t, "etcdutl")
+	etcdutl := testsite.FindTool(t, "etcdutl")
 	var restores errgroup.Group
 	memberFlags := make([][]string, memberCount)
 	for index, member := range members {
 		name, peerURL, _ := strings.Cut(member, "=")
 		memberFlags[index] = []string{
-			"--name", name, "--data-dir", filepath.Join(directory, name), "--initial-cluster", strings.Join(members, ","), "--initial-advertise-peer-urls", peerURL,
+			"--name", name, "--data-dir", filepath.Join(directory, name), "--initial-cluster",
+			strings.Join(members, ","), "--initial-advertise-peer-urls", peerURL,
 		}
 		if snapshotPath != "" {
 			restores.Go(func() error {
-				if output, err := runProgram(t, "", etcdutl, append([]string{"snapshot", "restore", snapshotPath}, memberFlags[index]...)...); err != nil {
+				if output, err := runProgram(t, "", etcdutl,
+					append([]string{"snapshot", "restore", snapshotPath}, memberFlags[index]...)...); err != nil {
 					return fmt.Errorf("etcdutl: %w: %s", err, output)
 				}
 				return nil
@@ -86,8 +83,10 @@ func startEtcd(t testing.TB, memberCount int, snapshotPath string) (endpoints []
 	testsupport.RequireNoError(t, restores.Wait())
 	var children []*testbed.Child
 	for index, endpoint := range endpoints {
-		children = append(children, startProgram(t, findTool(t, "etcd"), append(memberFlags[index], "--listen-peer-urls", "http://"+addresses[memberCount+index],
-			"--listen-client-urls", "http://"+endpoint, "--advertise-client-urls", "http://"+endpoint)...))
+		children = append(children,
+			startProgram(t, testsite.FindTool(t, "etcd"),
+				append(memberFlags[index], "--listen-peer-urls", "http://"+addresses[memberCount+index],
+					"--listen-client-urls", "http://"+endpoint, "--advertise-client-urls", "http://"+endpoint)...))
 	}
 	// A new client for each attempt keeps gRPC's backoff out of a measurement.
 	for _, endpoint := range endpoints {

@@ -83,7 +83,8 @@ func TestBackupFromBeforeMigrationMakesNoSecondPrimary(t *testing.T) {
 	s.requireRefusal("is the primary", append(restore, "--destroyed", string(s.Target.Name))...)
 	restart := s.testbed.Select(0, testbed.RoleTarget).Kill()
 	s.requireRefusal("may be the primary", restore...)
-	s.requireRefusal("sole-cluster", "restore", "before.db", "--endpoints", strings.Join(s.Source.Endpoints, ","), "--protocol", "v1")
+	s.requireRefusal("sole-cluster", "restore", "before.db", "--endpoints", strings.Join(s.Source.Endpoints, ","),
+		"--protocol", "v1")
 
 	// A failed backup leaves the earlier file.
 	s.requireRefusal("is unchanged", "backup", "after.db")
@@ -99,7 +100,8 @@ func TestRestoreRefusesClockBeforeBackup(t *testing.T) {
 	s.requireCommand("backup", "site.db")
 	s.emptySource()
 	restore := []string{"restore", "site.db", "--cluster", string(s.Source.Name)}
-	s.requireRefusal("precedes the backup", append(restore, "--backup-time", time.Now().Add(time.Hour).Format(time.RFC3339))...)
+	s.requireRefusal("precedes the backup",
+		append(restore, "--backup-time", time.Now().Add(time.Hour).Format(time.RFC3339))...)
 	s.requireCommand(restore...)
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -36,14 +37,11 @@ type site struct {
 
 func startSite(t *testing.T, hasTLS bool) *site {
 	t.Helper()
-	testsupport.SkipIfShort(t)
 	config := testbed.Config{
-		Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: []string{groupName}, TLS: hasTLS,
+		Directory: t.TempDir(), Groups: []string{groupName}, TLS: hasTLS,
 		Settings: plan.Settings{BakeTime: new(time.Millisecond)},
 	}
-	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(t, err)
-	t.Cleanup(func() { bed.Close() })
+	bed := testsite.Start(t, config)
 	return &site{Site: bed.Plan.Sites[0], t: t, testbed: bed, directory: config.Directory}
 }
 
@@ -76,8 +74,10 @@ func (s *site) requireCommand(arguments ...string) string {
 
 func (s *site) requireRefusal(expected string, arguments ...string) {
 	s.t.Helper()
-	if output, err := runProgram(s.t, s.directory, os.Args[0], arguments...); err == nil || !strings.Contains(output, expected) {
-		s.t.Fatalf("cutover %q ended with %v and printed %q, expected a failure with %q", arguments, err, output, expected)
+	if output, err := runProgram(s.t, s.directory, os.Args[0], arguments...); err == nil ||
+		!strings.Contains(output, expected) {
+		s.t.Fatalf("cutover %q ended with %v and printed %q, expected a failure with %q", arguments, err, output,
+			expected)
 	}
 }
 
@@ -104,7 +104,8 @@ func (s *site) emptySource() {
 
 func (s *site) newClient(ctx context.Context) *client.Client {
 	config := client.Config{Group: groupName, Clusters: []client.Cluster{
-		{Protocol: s.Source.Version.String(), Endpoints: s.Source.Endpoints}, {Protocol: s.Target.Version.String(), Endpoints: s.Target.Endpoints},
+		{Protocol: s.Source.Version.String(), Endpoints: s.Source.Endpoints},
+		{Protocol: s.Target.Version.String(), Endpoints: s.Target.Endpoints},
 	}}
 	var err error
 	if root := s.testbed.Plan.Certs; root != "" {

@@ -22,6 +22,7 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -47,10 +48,12 @@ type comparedStore struct {
 var comparedStores = map[string]comparedStore{
 	"etcd": {
 		startNode: func(b *testing.B, name, endpoint, peerAddress string, peers []string) *program {
-			return startProgram(b, findTool(b, "etcd"), "--name", name, "--data-dir", b.TempDir(), "--quota-backend-bytes", "8589934592",
+			return startProgram(b, testsite.FindTool(b, "etcd"), "--name", name, "--data-dir", b.TempDir(),
+				"--quota-backend-bytes", "8589934592",
 				"--listen-client-urls", "http://"+endpoint, "--advertise-client-urls", "http://"+endpoint,
 				"--listen-peer-urls", "http://"+peerAddress, "--initial-advertise-peer-urls", "http://"+peerAddress,
-				"--initial-cluster", strings.ReplaceAll(strings.Join(peers, ","), "=", "=http://"), "--log-level", "error")
+				"--initial-cluster", strings.ReplaceAll(strings.Join(peers, ","), "=", "=http://"), "--log-level",
+				"error")
 		},
 		connect: func(b *testing.B, endpoints []string) putFunc {
 			connection := newEtcdClient(b, clientv3.Config{Endpoints: []string{endpoints[rand.IntN(len(endpoints))]}})
@@ -66,13 +69,16 @@ var comparedStores = map[string]comparedStore{
 	"v2": {
 		startNode: func(b *testing.B, name, endpoint, _ string, peers []string) *program {
 			return startProgram(b, os.Args[0], "serve", "node", "--version", "v2", "--cluster", "compared",
-				"--name", name, "--data-dir", b.TempDir()+"/data", "--listen", endpoint, "--peers", strings.Join(peers, ","))
+				"--name", name, "--data-dir", b.TempDir()+"/data", "--listen", endpoint, "--peers",
+				strings.Join(peers, ","))
 		},
 		connect: func(b *testing.B, endpoints []string) putFunc {
-			if _, err := cluster.Initialize(b.Context(), cluster.Address{Format: codec.V2, Endpoints: endpoints}, network.DialTCP); !errors.Is(err, kv.ErrRefused) {
+			if _, err := cluster.Initialize(b.Context(), cluster.Address{Format: codec.V2, Endpoints: endpoints},
+				network.DialTCP); !errors.Is(err, kv.ErrRefused) {
 				testsupport.RequireNoError(b, err)
 			}
-			connection, err := client.New(b.Context(), client.Config{Clusters: []client.Cluster{{Protocol: "v2", Endpoints: endpoints}}})
+			connection, err := client.New(b.Context(),
+				client.Config{Clusters: []client.Cluster{{Protocol: "v2", Endpoints: endpoints}}})
 			testsupport.RequireNoError(b, err)
 			b.Cleanup(connection.Close)
 			return connection.Put
@@ -120,7 +126,8 @@ func compareWrites(b *testing.B, store comparedStore) {
 	}
 	var acknowledgedCount, failedCount atomic.Int64
 	write := func(key uint64) {
-		if _, err := connections[rand.IntN(len(connections))](b.Context(), fmt.Sprint("/keys/", key), value); err != nil {
+		if _, err := connections[rand.IntN(len(connections))](b.Context(), fmt.Sprint("/keys/", key),
+			value); err != nil {
 			failedCount.Add(1)
 		} else {
 			acknowledgedCount.Add(1)
@@ -161,7 +168,9 @@ func compareWrites(b *testing.B, store comparedStore) {
 
 	lastRevision, err := connections[0](b.Context(), "done", value)
 	testsupport.RequireNoError(b, err)
-	if extra := int64(lastRevision-firstRevision) - 1 - acknowledgedCount.Load(); extra < 0 || extra > failedCount.Load() {
-		b.Fatalf("%d writes were acknowledged and %d failed, but the revision went from %d to %d", acknowledgedCount.Load(), failedCount.Load(), firstRevision, lastRevision)
+	if extra := int64(lastRevision-firstRevision) - 1 - acknowledgedCount.Load(); extra < 0 ||
+		extra > failedCount.Load() {
+		b.Fatalf("%d writes were acknowledged and %d failed, but the revision went from %d to %d",
+			acknowledgedCount.Load(), failedCount.Load(), firstRevision, lastRevision)
 	}
 }

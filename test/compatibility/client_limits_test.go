@@ -4,9 +4,6 @@ package compatibility
 
 import (
 	"context"
-	"net"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -14,86 +11,15 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
-
-// faultyProxy forwards TCP connections to one server.
-type faultyProxy struct {
-	address       string
-	dropsRequests atomic.Bool
-
-	mutex       sync.Mutex
-	connections []*proxiedConnection
-}
-
-type proxiedConnection struct {
-	downstream, upstream net.Conn
-	dropsReplies         atomic.Bool
-}
-
-func startFaultyProxy(t *testing.T, endpoint string) *faultyProxy {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testsupport.RequireNoError(t, err)
-	p := &faultyProxy{address: listener.Addr().String()}
-	t.Cleanup(p.closeConnections)
-	t.Cleanup(func() { listener.Close() })
-	go func() {
-		for {
-			downstream, err := listener.Accept()
-			if err != nil {
-				return
-			}
-			upstream, err := net.Dial("tcp", endpoint)
-			if err != nil {
-				downstream.Close()
-				continue
-			}
-			connection := &proxiedConnection{downstream: downstream, upstream: upstream}
-			p.mutex.Lock()
-			p.connections = append(p.connections, connection)
-			p.mutex.Unlock()
-			go copyUnlessDropped(upstream, downstream, &p.dropsRequests)
-			go copyUnlessDropped(downstream, upstream, &connection.dropsReplies)
-		}
-	}()
-	return p
-}
-
-func copyUnlessDropped(destination, source net.Conn, isDropped *atomic.Bool) {
-	for buffer := make([]byte, 4096); ; {
-		count, err := source.Read(buffer)
-		if err != nil {
-			return
-		}
-		if !isDropped.Load() {
-			_, _ = destination.Write(buffer[:count]) // The other direction's read finds a closed connection.
-		}
-	}
-}
-
-// dropReplies affects the open connections for good, and no later one.
-func (p *faultyProxy) dropReplies() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, connection := range p.connections {
-		connection.dropsReplies.Store(true)
-	}
-}
-
-func (p *faultyProxy) closeConnections() {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, connection := range p.connections {
-		connection.downstream.Close()
-		connection.upstream.Close()
-	}
-}
 
 // limitCase is one fault between a stock client and a server. direct has no fault.
 type limitCase struct {
 	t      *testing.T
 	key    string
-	proxy  *faultyProxy
+	proxy  *testsite.Proxy
 	direct *clientv3.Client
 }
 
@@ -115,13 +41,14 @@ func (c limitCase) putKey(key, value string) {
 }
 
 func (c limitCase) startNpm(command string) *program {
-	node := startProgram(c.t, "node", "testdata/etcd3_commands.js", findTool(c.t, "etcd3/node_modules"), c.proxy.address, command, c.key)
+	node := startProgram(c.t, "node", "testdata/etcd3_commands.js", testsite.FindTool(c.t, "etcd3/node_modules"),
+		c.proxy.Address, command, c.key)
 	node.waitForLines(c.t, 1)
 	return node
 }
 
 func (c limitCase) connectClientv3(config clientv3.Config) *clientv3.Client {
-	config.Endpoints = append(config.Endpoints, c.proxy.address)
+	config.Endpoints = append(config.Endpoints, c.proxy.Address)
 	etcd := newEtcdClient(c.t, config)
 	_, err := etcd.Get(c.t.Context(), c.key)
 	testsupport.RequireNoError(c.t, err)
@@ -131,15 +58,15 @@ func (c limitCase) connectClientv3(config clientv3.Config) *clientv3.Client {
 var limitCases = map[string]func(limitCase){
 	"npm repeats a write after a lost connection": func(c limitCase) {
 		node := c.startNpm("put")
-		c.proxy.dropReplies()
+		c.proxy.DropReplies()
 		node.SendSignal(syscall.SIGUSR2)
 		c.waitForVersion(1)
-		c.proxy.closeConnections()
+		c.proxy.CloseConnections()
 		c.waitForVersion(2)
 	},
 	"npm repeats a write after the deadline of an attempt": func(c limitCase) {
 		node := c.startNpm("put-with-deadline")
-		c.proxy.dropReplies()
+		c.proxy.DropReplies()
 		node.SendSignal(syscall.SIGUSR2)
 		c.waitForVersion(2)
 	},
@@ -153,8 +80,10 @@ var limitCases = map[string]func(limitCase){
 			defer time.AfterFunc(time.Second, cancel).Stop()
 			return invoke(ctx, method, request, reply, connection, options...)
 		}
-		etcd := c.connectClientv3(clientv3.Config{DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(resetAfterTimeout)}})
-		c.proxy.dropReplies()
+		etcd := c.connectClientv3(clientv3.Config{
+			DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(resetAfterTimeout)},
+		})
+		c.proxy.DropReplies()
 		go func() { _, _ = etcd.Put(c.t.Context(), c.key, "") }()
 		c.waitForVersion(2)
 	},
@@ -162,23 +91,23 @@ var limitCases = map[string]func(limitCase){
 		etcd := c.connectClientv3(clientv3.Config{})
 		c.putKey(c.key, "before")
 		watch := etcd.Watch(c.t.Context(), c.key)
-		c.proxy.closeConnections()
+		c.proxy.CloseConnections()
 		c.putKey(c.key, "after")
 		if value := string((<-watch).Events[0].Kv.Value); value != "before" {
 			c.t.Errorf("the first event has the value %q, expected that of the put before the watch", value)
 		}
 	},
-	"npm keeps its streams on a silent connection": func(c limitCase) {
+	"npm keeps its streams on an unresponsive connection": func(c limitCase) {
 		node := c.startNpm("hold")
-		c.proxy.dropsRequests.Store(true)
-		c.proxy.dropReplies()
+		c.proxy.DropRequests()
+		c.proxy.DropReplies()
 		c.putKey("watched", "")
 		c.waitForVersion(0)
 		if output := node.getOutput(); len(output) != 1 {
 			c.t.Errorf("the client printed %q, expected no event", output)
 		}
 	},
-	"clientv3 keeps calling a silent endpoint": func(c limitCase) {
+	"clientv3 keeps calling an unresponsive endpoint": func(c limitCase) {
 		etcd := c.connectClientv3(clientv3.Config{Endpoints: c.direct.Endpoints()})
 		hasFailedRead := func() bool {
 			ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second)
@@ -191,7 +120,7 @@ var limitCases = map[string]func(limitCase){
 				c.t.Fatal("a read failed before the fault")
 			}
 		}
-		c.proxy.dropsRequests.Store(true)
+		c.proxy.DropRequests()
 		for range 2 {
 			testsupport.WaitUntil(c.t, waitTimeout, "a read times out although one endpoint serves", hasFailedRead)
 		}
@@ -204,12 +133,15 @@ func TestClientLimitsAreTheSameAsWithEtcd(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	_, etcdAddress := s.startEtcd()
-	for server, endpoint := range map[string]string{"etcd": etcdAddress, "node": s.Source.Endpoints[0], "gateway": s.ListGateways()[0]} {
+	for server, endpoint := range map[string]string{
+		"etcd": etcdAddress, "node": s.Source.Endpoints[0], "gateway": s.ListGateways()[0],
+	} {
 		// The cases run one at a time, because one needs its put to be the last.
 		for name, runCase := range limitCases {
 			t.Run(server+"/"+name, func(t *testing.T) {
 				direct := newEtcdClient(t, clientv3.Config{Endpoints: []string{endpoint}})
-				runCase(limitCase{t: t, key: t.Name(), proxy: startFaultyProxy(t, endpoint), direct: direct})
+				proxy := testsite.StartProxy(t, testsite.ProxyConfig{Backends: []string{endpoint}})
+				runCase(limitCase{t: t, key: t.Name(), proxy: proxy, direct: direct})
 			})
 		}
 	}

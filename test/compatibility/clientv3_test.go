@@ -36,7 +36,8 @@ func TestClientv3ThroughMigration(t *testing.T) {
 	s.migrateUnderLoad(newCompactor(t, etcd),
 		startCounter(t, "counter", etcd), startCounter(t, "counter with auto-sync", syncing), startLeaseHolder(t, etcd),
 		lock.startEtcdContender(t, etcd), lock.startEtcdContender(t, syncing), lock.startNativeContender(s),
-		lock.startServiceContender(t, etcd, s.ListGateways()[0]), lock.startServiceContender(t, etcd, s.ListGateways()[1]))
+		lock.startServiceContender(t, etcd, s.ListGateways()[0]),
+		lock.startServiceContender(t, etcd, s.ListGateways()[1]))
 
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()
@@ -44,7 +45,8 @@ func TestClientv3ThroughMigration(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	events, err := receiveEvents(ctx, idleWatch)
 	if err != nil || len(events) != 1 || events[0].Kv.ModRevision != put.Header.Revision {
-		t.Fatalf("the idle watch delivered %v, expected one event at revision %d; error: %v", events, put.Header.Revision, err)
+		t.Fatalf("the idle watch delivered %v, expected one event at revision %d; error: %v", events,
+			put.Header.Revision, err)
 	}
 }
 
@@ -82,7 +84,8 @@ func startCounter(t *testing.T, key string, etcd *clientv3.Client) load {
 		if err != nil {
 			return fmt.Errorf("read: %w", err)
 		}
-		if pairs := read.Responses[0].GetResponseRange().Kvs; len(pairs) != 1 || pairs[0].Version != version || pairs[0].ModRevision != put.Header.Revision {
+		if pairs := read.Responses[0].GetResponseRange().Kvs; len(pairs) != 1 || pairs[0].Version != version ||
+			pairs[0].ModRevision != put.Header.Revision {
 			return fmt.Errorf("read %v, expected version %d at revision %d", pairs, version, put.Header.Revision)
 		}
 		events, err := receiveEvents(ctx, watch)
@@ -109,7 +112,8 @@ func startLeaseHolder(t *testing.T, etcd *clientv3.Client) load {
 		}
 		_, renewErr := etcd.KeepAliveOnce(ctx, lease.ID)
 		_, putErr := etcd.Txn(ctx).Then(
-			clientv3.OpPut("leased/long", "", clientv3.WithLease(session.Lease())), clientv3.OpPut("leased/short", "", clientv3.WithLease(lease.ID))).Commit()
+			clientv3.OpPut("leased/long", "", clientv3.WithLease(session.Lease())),
+			clientv3.OpPut("leased/short", "", clientv3.WithLease(lease.ID))).Commit()
 		_, revokeErr := etcd.Revoke(ctx, lease.ID)
 		remaining, err := etcd.Get(ctx, "leased/", clientv3.WithPrefix())
 		if err == nil && remaining.Count != 1 {
@@ -149,7 +153,8 @@ func (l *contendedLock) startEtcdContender(t *testing.T, etcd *clientv3.Client) 
 
 func (l *contendedLock) startNativeContender(s *site) load {
 	library, err := client.New(s.t.Context(), client.Config{Group: groupName, Clusters: []client.Cluster{
-		{Protocol: s.Source.Version.String(), Endpoints: s.Source.Endpoints}, {Protocol: s.Target.Version.String(), Endpoints: s.Target.Endpoints},
+		{Protocol: s.Source.Version.String(), Endpoints: s.Source.Endpoints},
+		{Protocol: s.Target.Version.String(), Endpoints: s.Target.Endpoints},
 	}})
 	testsupport.RequireNoError(s.t, err)
 	s.t.Cleanup(library.Close)

@@ -54,9 +54,11 @@ func TestDifferential(t *testing.T) {
 	reference, etcdAddress := s.startEtcd()
 	defer func() { testsupport.RequireNoError(t, reference.checkRunning()) }()
 	d := &differential{
-		generator: generator{random: rand.New(rand.NewPCG(*seed, 0)), head: 1}, t: t, step: "start", errorCounts: map[string]int{},
+		generator: generator{random: rand.New(rand.NewPCG(*seed, 0)), head: 1}, t: t, step: "start",
+		errorCounts: map[string]int{},
 		clients: [2]*clientv3.Client{
-			newEtcdClient(t, clientv3.Config{Endpoints: []string{etcdAddress}}), newEtcdClient(t, clientv3.Config{Endpoints: s.listEndpoints()}),
+			newEtcdClient(t, clientv3.Config{Endpoints: []string{etcdAddress}}),
+			newEtcdClient(t, clientv3.Config{Endpoints: s.listEndpoints()}),
 		},
 	}
 	d.runPhase(s)
@@ -103,7 +105,8 @@ func (d *differential) runOperation() {
 	case choice < 920:
 		compareCall[pb.LeaseGrantResponse](d, pb.Lease_LeaseGrant_FullMethodName, d.drawGrantRequest())
 	case choice < 935:
-		compareCall[pb.LeaseRevokeResponse](d, pb.Lease_LeaseRevoke_FullMethodName, &pb.LeaseRevokeRequest{ID: pickOne(&d.generator, leaseIDs...)})
+		compareCall[pb.LeaseRevokeResponse](d, pb.Lease_LeaseRevoke_FullMethodName,
+			&pb.LeaseRevokeRequest{ID: pickOne(&d.generator, leaseIDs...)})
 	case choice < 960:
 		request := &pb.LeaseTimeToLiveRequest{ID: pickOne(&d.generator, leaseIDs...), Keys: d.drawPercent(70)}
 		compareCall[pb.LeaseTimeToLiveResponse](d, pb.Lease_LeaseTimeToLive_FullMethodName, request)
@@ -119,7 +122,9 @@ func (d *differential) runOperation() {
 }
 
 // callBoth calls both stores at once, and fails the test unless they return the same.
-func callBoth[Result any](d *differential, description func() string, call func(context.Context, *clientv3.Client) (Result, error)) (Result, error) {
+func callBoth[Result any](
+	d *differential, description func() string, call func(context.Context, *clientv3.Client) (Result, error),
+) (Result, error) {
 	ctx, cancel := context.WithTimeout(d.t.Context(), waitTimeout)
 	defer cancel()
 	var expected Result
@@ -145,13 +150,15 @@ func callBoth[Result any](d *differential, description func() string, call func(
 
 func (d *differential) requireEqual(description func() string, expected, actual any) {
 	ignoreIdentity := protocmp.IgnoreFields(&pb.ResponseHeader{}, "cluster_id", "member_id", "raft_term")
-	if difference := gocmp.Diff(expected, actual, protocmp.Transform(), ignoreIdentity, gocmp.Comparer(bytes.Equal)); difference != "" {
+	if difference := gocmp.Diff(expected, actual, protocmp.Transform(), ignoreIdentity,
+		gocmp.Comparer(bytes.Equal)); difference != "" {
 		d.failRequest(description(), fmt.Sprintf("-etcd +site:\n%.5000s", difference))
 	}
 }
 
 func (d *differential) failRequest(request, difference string) {
-	d.t.Fatalf("seed %d, request %d, step %q, head %d, compaction %d:\n%.3000s\n%s", *seed, d.requestCount, d.step, d.head, d.compaction, request, difference)
+	d.t.Fatalf("seed %d, request %d, step %q, head %d, compaction %d:\n%.3000s\n%s", *seed, d.requestCount, d.step,
+		d.head, d.compaction, request, difference)
 }
 
 type response[T any] interface {
@@ -218,22 +225,23 @@ func retryStream[Result any](ctx context.Context, exchange func(context.Context)
 }
 
 func (d *differential) compareKeepalive(request *pb.LeaseKeepAliveRequest) {
-	_, err := callBoth(d, request.String, func(ctx context.Context, etcd *clientv3.Client) (*pb.LeaseKeepAliveResponse, error) {
-		return retryStream(ctx, func(ctx context.Context) (*pb.LeaseKeepAliveResponse, error) {
-			stream, err := pb.NewLeaseClient(etcd.ActiveConnection()).LeaseKeepAlive(ctx, callOptions...)
-			if err != nil {
-				return nil, err
-			}
-			// A site subtracts a delay of a second or more from the TTL, which is a documented difference.
-			for {
-				start := time.Now()
-				_ = stream.Send(request) // Recv returns the stream's error.
-				if response, err := stream.Recv(); err != nil || time.Since(start) < time.Second {
-					return response, err
+	_, err := callBoth(d, request.String,
+		func(ctx context.Context, etcd *clientv3.Client) (*pb.LeaseKeepAliveResponse, error) {
+			return retryStream(ctx, func(ctx context.Context) (*pb.LeaseKeepAliveResponse, error) {
+				stream, err := pb.NewLeaseClient(etcd.ActiveConnection()).LeaseKeepAlive(ctx, callOptions...)
+				if err != nil {
+					return nil, err
 				}
-			}
+				// A site subtracts a delay of a second or more from the TTL, which is a documented difference.
+				for {
+					start := time.Now()
+					_ = stream.Send(request) // Recv returns the stream's error.
+					if response, err := stream.Recv(); err != nil || time.Since(start) < time.Second {
+						return response, err
+					}
+				}
+			})
 		})
-	})
 	testsupport.RequireNoError(d.t, err)
 }
 
@@ -243,7 +251,8 @@ func (d *differential) compareCompaction(revision int64) {
 		return // A documented difference: etcd accepts this only once.
 	}
 	d.compareWatchPairs()
-	if compareCall[pb.CompactionResponse](d, pb.KV_Compact_FullMethodName, &pb.CompactionRequest{Revision: revision, Physical: true}) {
+	if compareCall[pb.CompactionResponse](d, pb.KV_Compact_FullMethodName,
+		&pb.CompactionRequest{Revision: revision, Physical: true}) {
 		d.compaction = revision
 	}
 }
@@ -251,14 +260,18 @@ func (d *differential) compareCompaction(revision int64) {
 // compareLargeValues covers the request size limit, and a revision that needs fragments.
 func (d *differential) compareLargeValues() {
 	for index, size := range []int{900 << 10, 900 << 10, 900 << 10, 1600 << 10} {
-		request := &pb.PutRequest{Key: fmt.Appendf(nil, "large/%d", index), Value: bytes.Repeat([]byte{byte('0' + index)}, size)}
+		request := &pb.PutRequest{
+			Key: fmt.Appendf(nil, "large/%d", index), Value: bytes.Repeat([]byte{byte('0' + index)}, size),
+		}
 		compareCall[pb.PutResponse](d, pb.KV_Put_FullMethodName, request)
 	}
 	key, end := []byte("large/"), []byte("large0")
-	if !compareCall[pb.DeleteRangeResponse](d, pb.KV_DeleteRange_FullMethodName, &pb.DeleteRangeRequest{Key: key, RangeEnd: end}) {
+	if !compareCall[pb.DeleteRangeResponse](d, pb.KV_DeleteRange_FullMethodName,
+		&pb.DeleteRangeRequest{Key: key, RangeEnd: end}) {
 		d.failRequest("delete of three 900 KiB values", "it failed on both servers")
 	}
-	if d.compareWatchStream(&pb.WatchCreateRequest{Key: key, RangeEnd: end, StartRevision: d.head, PrevKv: true, Fragment: true}) == 0 {
+	if d.compareWatchStream(&pb.WatchCreateRequest{Key: key, RangeEnd: end, StartRevision: d.head, PrevKv: true,
+		Fragment: true}) == 0 {
 		d.failRequest("watch of a delete of three 900 KiB values", "the site sent no fragment")
 	}
 	// The compaction keeps these values out of later catch-up responses.

@@ -35,9 +35,12 @@ type watchExchange struct {
 	fragmentCount int
 }
 
-// compareWatchStream compares the transcripts of requests on a new stream. It returns the number of the site's fragments.
+// compareWatchStream compares the transcripts of requests on a new stream. It returns the number of the site's
+// fragments.
 func (d *differential) compareWatchStream(requests ...*pb.WatchCreateRequest) (fragmentCount int) {
-	_, err := callBoth(d, func() string { return fmt.Sprint("watch ", requests) }, func(ctx context.Context, etcd *clientv3.Client) ([]*watchTranscript, error) {
+	_, err := callBoth(d, func() string {
+		return fmt.Sprint("watch ", requests)
+	}, func(ctx context.Context, etcd *clientv3.Client) ([]*watchTranscript, error) {
 		return retryStream(ctx, func(ctx context.Context) ([]*watchTranscript, error) {
 			stream, err := pb.NewWatchClient(etcd.ActiveConnection()).Watch(ctx, callOptions...)
 			if err != nil {
@@ -68,10 +71,14 @@ func normalizeEvents(events []*mvccpb.Event, compaction int64) {
 }
 
 // runRequests creates the watches, and then receives until a progress response covers them all.
-func (e *watchExchange) runRequests(ctx context.Context, requests []*pb.WatchCreateRequest, head, compaction int64) error {
+func (e *watchExchange) runRequests(
+	ctx context.Context, requests []*pb.WatchCreateRequest, head, compaction int64,
+) error {
 	// A stream without a watch gets no progress response.
 	for _, request := range append(slices.Clone(requests), &pb.WatchCreateRequest{Key: []byte("unused")}) {
-		created, err := e.exchangeUntil(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}, (*pb.WatchResponse).GetCreated)
+		created, err := e.exchangeUntil(&pb.WatchRequest{
+			RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request},
+		}, (*pb.WatchResponse).GetCreated)
 		if err != nil {
 			return err
 		}
@@ -82,11 +89,17 @@ func (e *watchExchange) runRequests(ctx context.Context, requests []*pb.WatchCre
 		}
 		e.byID[created.GetWatchId()] = transcript
 		// Neither does a stream with a compacted or a future watch, until the client cancels that watch.
-		cancel := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: created.GetWatchId()}}}
+		cancel := &pb.WatchRequest{
+			RequestUnion: &pb.WatchRequest_CancelRequest{
+				CancelRequest: &pb.WatchCancelRequest{WatchId: created.GetWatchId()},
+			},
+		}
 		if start := request.GetStartRevision(); start > head {
 			transcript.Canceled, err = e.exchangeUntil(cancel, (*pb.WatchResponse).GetCanceled)
 		} else if start > 0 && start < compaction {
-			transcript.Canceled, err = e.exchangeUntil(nil, func(response *pb.WatchResponse) bool { return response.GetCompactRevision() != 0 })
+			transcript.Canceled, err = e.exchangeUntil(nil, func(response *pb.WatchResponse) bool {
+				return response.GetCompactRevision() != 0
+			})
 			_ = e.stream.Send(cancel)
 		}
 		if err != nil {
@@ -94,18 +107,24 @@ func (e *watchExchange) runRequests(ctx context.Context, requests []*pb.WatchCre
 		}
 	}
 	go func() {
-		for request := (&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}); ctx.Err() == nil; {
+		for request := (&pb.WatchRequest{
+			RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}},
+		}); ctx.Err() == nil; {
 			_ = e.stream.Send(request)
 			time.Sleep(progressInterval)
 		}
 	}()
-	progress, err := e.exchangeUntil(nil, func(response *pb.WatchResponse) bool { return response.GetWatchId() == clientv3.InvalidWatchID })
+	progress, err := e.exchangeUntil(nil, func(response *pb.WatchResponse) bool {
+		return response.GetWatchId() == clientv3.InvalidWatchID
+	})
 	e.transcripts[0].Progress = progress.GetHeader().GetRevision()
 	return err
 }
 
 // exchangeUntil sends request unless it is nil, and records events until a response matches.
-func (e *watchExchange) exchangeUntil(request *pb.WatchRequest, matches func(*pb.WatchResponse) bool) (*pb.WatchResponse, error) {
+func (e *watchExchange) exchangeUntil(
+	request *pb.WatchRequest, matches func(*pb.WatchResponse) bool,
+) (*pb.WatchResponse, error) {
 	if request != nil {
 		_ = e.stream.Send(request) // Recv returns the stream's error.
 	}
@@ -163,7 +182,9 @@ func (d *differential) startWatchPair() {
 // compareWatchPairs compares the events that each long-lived watch received since the last call.
 func (d *differential) compareWatchPairs() {
 	for _, pair := range d.watches {
-		_, err := callBoth(d, func() string { return pair.description }, func(ctx context.Context, etcd *clientv3.Client) ([]*mvccpb.Event, error) {
+		_, err := callBoth(d, func() string {
+			return pair.description
+		}, func(ctx context.Context, etcd *clientv3.Client) ([]*mvccpb.Event, error) {
 			events, err := receiveThrough(ctx, etcd, pair.channels[slices.Index(d.clients[:], etcd)], d.head)
 			normalizeEvents(events, d.compaction)
 			return events, err
@@ -173,7 +194,9 @@ func (d *differential) compareWatchPairs() {
 }
 
 // receiveThrough returns the events before the first progress response at or after revision.
-func receiveThrough(ctx context.Context, etcd *clientv3.Client, watch clientv3.WatchChan, revision int64) ([]*mvccpb.Event, error) {
+func receiveThrough(
+	ctx context.Context, etcd *clientv3.Client, watch clientv3.WatchChan, revision int64,
+) ([]*mvccpb.Event, error) {
 	var events []*mvccpb.Event
 	ticker := time.NewTicker(progressInterval)
 	defer ticker.Stop()

@@ -9,13 +9,15 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestEtcd3ThroughMigration(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
-	node := startProgram(t, "node", append([]string{"testdata/etcd3_load.js", findTool(t, "etcd3/node_modules")}, s.listEndpoints()...)...)
+	node := startProgram(t, "node",
+		append([]string{"testdata/etcd3_load.js", testsite.FindTool(t, "etcd3/node_modules")}, s.listEndpoints()...)...)
 	s.migrateUnderLoad(newCompactor(t, newEtcdClient(t, clientv3.Config{Endpoints: s.listEndpoints()})),
 		load{name: "npm etcd3", countRounds: func() (int, error) { return len(node.getOutput()), node.checkRunning() }})
 

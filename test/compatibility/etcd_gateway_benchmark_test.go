@@ -56,7 +56,9 @@ func BenchmarkEtcdGateway(b *testing.B) {
 		{"catch-up-60x50000", 1, s.resumeWatches},
 	} {
 		for _, path := range slices.Repeat([]string{"direct", "gateway"}, 3) {
-			b.Run(phase.name+"/"+path, func(b *testing.B) { s.measure(b, path == "gateway", phase.callerCount, phase.call) })
+			b.Run(phase.name+"/"+path, func(b *testing.B) {
+				s.measure(b, path == "gateway", phase.callerCount, phase.call)
+			})
 		}
 	}
 }
@@ -81,11 +83,11 @@ func (s *gatewayBenchmark) preload(b *testing.B) {
 	connections, err := etcd.OpenSite(s.Site, network.DialTCP)
 	testsupport.RequireNoError(b, err)
 	defer connections.Close()
-	start, epoch := time.Now(), protocol.Epoch{Number: 1, Mode: protocol.ModeAdopting}
+	start, epoch := time.Now(), protocol.Epoch{Number: 1, Mode: protocol.ModeReconciling}
 	writeEpoch(b, client, epoch)
 	testsupport.RequireNoError(b, connections.AnchorLeases(b.Context(), epoch))
 	writeEpoch(b, client, protocol.Epoch{Number: 2, Mode: protocol.ModeStandalone})
-	b.Logf("the adoption of %d leases took %v", len(s.leaseIDs), time.Since(start))
+	b.Logf("the reconciliation of %d leases took %v", len(s.leaseIDs), time.Since(start))
 	runConcurrently(b, 50_000, func(int) error { return s.putKey(b.Context(), client) })
 }
 
@@ -146,7 +148,8 @@ func (s *gatewayBenchmark) measure(b *testing.B, usesGateway bool, callerCount i
 	b.ReportMetric(sorted[len(sorted)-1].Seconds()*1e3, "longest-ms")
 	b.ReportMetric(0, "ns/op")
 	for name, measured := range programs {
-		b.ReportMetric((measured.GetUsage().CPUTime-cpuBefore[name]).Seconds()*1e6/float64(len(sorted)), name+"-µs/call")
+		b.ReportMetric((measured.GetUsage().CPUTime-cpuBefore[name]).Seconds()*1e6/float64(len(sorted)),
+			name+"-µs/call")
 	}
 	after, _ := hoststat.ReadCounters()
 	b.ReportMetric(after.StolenSeconds-before.StolenSeconds, "stolen-s")

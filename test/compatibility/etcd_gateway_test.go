@@ -63,7 +63,8 @@ func TestEtcdGatewayKeepsTheSpaceQuota(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 }
 
-// clientv3 repeats no write or compaction that it has sent, so a gateway must finish each before it closes a connection.
+// clientv3 repeats no write or compaction that it has sent, so a gateway must finish each before it closes a
+// connection.
 func TestEtcdGatewayStopFailsNoCall(t *testing.T) {
 	t.Parallel()
 	testsupport.SkipIfShort(t)

@@ -18,6 +18,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -43,7 +44,8 @@ func (s *apiServer) getNextPeriodicWrite(ctx context.Context) (time.Time, error)
 	if err != nil {
 		return time.Time{}, err
 	}
-	response, err := s.sendRequest(ctx, http.MethodGet, "/apis/coordination.k8s.io/v1/namespaces/kube-system/leases", nil)
+	response, err := s.sendRequest(ctx, http.MethodGet, "/apis/coordination.k8s.io/v1/namespaces/kube-system/leases",
+		nil)
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -61,8 +63,9 @@ func (s *apiServer) getNextPeriodicWrite(ctx context.Context) (time.Time, error)
 	return next, err
 }
 
-// stopMember stops a member as a follower. With or without gateways, etcd can fail the writes in progress while it stops
-// or transfers its leadership. So the test's calls wait for that, and it happens between the server's periodic writes.
+// stopMember stops a member as a follower. With or without gateways, etcd can fail the writes in progress while it
+// stops or transfers its leadership. So the test's calls wait for that, and it happens between the server's periodic
+// writes.
 func stopMember(s *etcdSite, server *apiServer, side, index int) {
 	endpoints := s.getCluster(side).Endpoints
 	client, isLeader := s.newClient(endpoints[index]), s.findLeader(side) == index
@@ -96,12 +99,13 @@ func TestKubernetesThroughEtcdMigration(t *testing.T) {
 	t.Parallel()
 	testsupport.SkipIfShort(t)
 	s := newEtcdSite(t, 3)
-	sourceFlag, targetFlag := findProgressFlag(*sourceEtcd), findProgressFlag(findTool(t, "etcd"))
+	sourceFlag, targetFlag := findProgressFlag(*sourceEtcd), findProgressFlag(testsite.FindTool(t, "etcd"))
 	for index := range s.Gateways {
 		s.startMember(0, index, true, sourceFlag)
 	}
 	s.waitForEndpoints(s.ListGateways()...)
-	server := startAPIServer(t, s.orchestrator+"2", "--etcd-servers=https://"+strings.Join(s.ListGateways(), ",https://"),
+	server := startAPIServer(t, s.orchestrator+"2",
+		"--etcd-servers=https://"+strings.Join(s.ListGateways(), ",https://"),
 		"--etcd-cafile="+s.GatewayTLS.CA, "--etcd-certfile="+s.GatewayTLS.Cert, "--etcd-keyfile="+s.GatewayTLS.Key)
 	// This lease precedes the gateways, and must outlive them and the source.
 	holder := s.newClient(s.ListGateways()...)

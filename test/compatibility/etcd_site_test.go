@@ -32,6 +32,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -52,7 +53,9 @@ type etcdSite struct {
 // newEtcdSite starts no process.
 func newEtcdSite(t testing.TB, memberCount int) *etcdSite {
 	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))
-	s := &etcdSite{t: t, directory: t.TempDir(), orchestrator: subnet + "1:2400", gateways: make([]*program, memberCount)}
+	s := &etcdSite{
+		t: t, directory: t.TempDir(), orchestrator: subnet + "1:2400", gateways: make([]*program, memberCount),
+	}
 	files := writeCertificate(t, s.directory, subnet)
 	s.Site = plan.Site{Name: "main", GatewayTLS: files, Bridges: []plan.Bridge{{Name: "bridge-1"}},
 		Source: plan.Cluster{Name: "old"}, Target: plan.Cluster{Name: "new"}}
@@ -60,7 +63,8 @@ func newEtcdSite(t testing.TB, memberCount int) *etcdSite {
 		cluster.Version, cluster.TLS, s.members[side] = codec.Etcd, files, make([]*program, memberCount)
 		for index := range memberCount {
 			host := fmt.Sprint(subnet, 10*(side+1)+index)
-			cluster.Endpoints, cluster.Peers = append(cluster.Endpoints, host+":2479"), append(cluster.Peers, host+":2480")
+			cluster.Endpoints, cluster.Peers = append(cluster.Endpoints, host+":2479"),
+				append(cluster.Peers, host+":2480")
 		}
 	}
 	for index := range memberCount {
@@ -107,7 +111,8 @@ func (s *etcdSite) listMemberFlags(side, index int) []string {
 	}
 	name := fmt.Sprint(cluster.Name, "-", index)
 	return []string{"--name", name, "--data-dir", filepath.Join(s.directory, name),
-		"--initial-cluster", strings.Join(peers, ","), "--initial-advertise-peer-urls", "http://" + cluster.Peers[index]}
+		"--initial-cluster", strings.Join(peers, ","), "--initial-advertise-peer-urls",
+		"http://" + cluster.Peers[index]}
 }
 
 // startMember starts a member that also listens on the address of the gateway with its index, if isPublic.
@@ -120,7 +125,7 @@ func (s *etcdSite) startMember(side, index int, isPublic bool, flags ...string) 
 	defaults := append(s.listMemberFlags(side, index), "--listen-client-urls", urls, "--advertise-client-urls", urls,
 		"--listen-peer-urls", "http://"+cluster.Peers[index], "--max-txn-ops", "130",
 		"--cert-file", files.Cert, "--key-file", files.Key, "--trusted-ca-file", files.CA, "--client-cert-auth")
-	binary := []string{*sourceEtcd, findTool(s.t, "etcd")}[side]
+	binary := []string{*sourceEtcd, testsite.FindTool(s.t, "etcd")}[side]
 	s.members[side][index] = startProgram(s.t, binary, append(defaults, flags...)...)
 }
 
@@ -170,7 +175,7 @@ func (s *etcdSite) seedTarget(memberFlags ...string) {
 	testsupport.RequireNoError(s.t, s.runCommand("snapshot", path))
 	for index := range s.Target.Endpoints {
 		arguments := append([]string{"snapshot", "restore", path}, s.listMemberFlags(1, index)...)
-		testsupport.RequireNoError(s.t, runToEnd(s.t, findTool(s.t, "etcdutl"), arguments...))
+		testsupport.RequireNoError(s.t, runToEnd(s.t, testsite.FindTool(s.t, "etcdutl"), arguments...))
 		s.startMember(1, index, false, memberFlags...)
 	}
 	testsupport.RequireNoError(s.t, <-seeded)
@@ -183,7 +188,8 @@ func (s *etcdSite) newClient(endpoints ...string) *clientv3.Client {
 		DialOptions: []grpc.DialOption{grpc.WithChainUnaryInterceptor(interceptTxn)}})
 }
 
-// interceptTxn removes a documented difference: etcd overlooks a put inside an open-ended delete, and a gateway does not.
+// interceptTxn removes a documented difference: etcd overlooks a put inside an open-ended delete, and a gateway does
+// not.
 func interceptTxn(ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
 	invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 ) error {

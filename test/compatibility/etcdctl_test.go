@@ -14,18 +14,21 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func listEtcdctlArguments(endpoints []string, arguments ...string) []string {
 	timeout := waitTimeout.String()
-	return append([]string{"--endpoints", strings.Join(endpoints, ","), "--dial-timeout", timeout, "--command-timeout", timeout}, arguments...)
+	return append([]string{
+		"--endpoints", strings.Join(endpoints, ","), "--dial-timeout", timeout, "--command-timeout", timeout,
+	}, arguments...)
 }
 
 func TestEtcdctlThroughMigration(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
-	etcdctl, etcd := findTool(t, "etcdctl"), newEtcdClient(t, clientv3.Config{Endpoints: s.listEndpoints()})
+	etcdctl, etcd := testsite.FindTool(t, "etcdctl"), newEtcdClient(t, clientv3.Config{Endpoints: s.listEndpoints()})
 	start := func(arguments ...string) *program {
 		return startProgram(t, etcdctl, listEtcdctlArguments(s.listEndpoints(), arguments...)...)
 	}
@@ -40,7 +43,8 @@ func TestEtcdctlThroughMigration(t *testing.T) {
 	s.migrateUnderLoad(newCompactor(t, etcd), startCounter(t, "counter", etcd),
 		load{name: "etcdctl watch", countRounds: func() (int, error) { return countIncrements(watch) }},
 		startLoad(t, "etcdctl lock with a command", func(ctx context.Context) error {
-			output, err := exec.CommandContext(ctx, etcdctl, listEtcdctlArguments(s.listEndpoints(), "lock", "brief", "echo", "locked")...).CombinedOutput()
+			output, err := exec.CommandContext(ctx, etcdctl,
+				listEtcdctlArguments(s.listEndpoints(), "lock", "brief", "echo", "locked")...).CombinedOutput()
 			if err != nil || !slices.Contains(strings.Fields(string(output)), "locked") {
 				return fmt.Errorf("printed %q, expected locked; error: %w", output, err)
 			}
@@ -66,9 +70,12 @@ func checkKeyCount(ctx context.Context, etcd *clientv3.Client, prefix string, ex
 
 // countIncrements checks that etcdctl watch has printed the values 1, 2, 3 and so on.
 func countIncrements(watch *program) (int, error) {
-	lines := slices.DeleteFunc(watch.getOutput(), func(line string) bool { return strings.HasPrefix(line, "progress notify") })
+	lines := slices.DeleteFunc(watch.getOutput(), func(line string) bool {
+		return strings.HasPrefix(line, "progress notify")
+	})
 	for index := range len(lines) / 3 {
-		if event, expected := lines[3*index:3*index+3], []string{"PUT", "counter", strconv.Itoa(index + 1)}; !slices.Equal(event, expected) {
+		if event, expected := lines[3*index:3*index+3],
+			[]string{"PUT", "counter", strconv.Itoa(index + 1)}; !slices.Equal(event, expected) {
 			return 0, fmt.Errorf("printed %q, expected %q", event, expected)
 		}
 	}

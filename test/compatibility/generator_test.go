@@ -57,14 +57,16 @@ func (g *generator) drawRange(rangePercent float64) (key, end []byte) {
 func (g *generator) drawRevision() int64 {
 	readable := g.compaction + g.random.Int64N(g.head-g.compaction+1)
 	recent := max(g.head-g.random.Int64N(20), 0)
-	return pickOne(g, readable, readable, readable, recent, recent, recent, g.compaction-1, g.compaction, g.compaction+1, g.head, g.head+1, -1)
+	return pickOne(g, readable, readable, readable, recent, recent, recent, g.compaction-1, g.compaction,
+		g.compaction+1, g.head, g.head+1, -1)
 }
 
 func (g *generator) drawRangeRequest() *pb.RangeRequest {
 	request := &pb.RangeRequest{
 		Revision: drawOrZero(g, 30, g.drawRevision()), Limit: drawOrZero(g, 40, g.random.Int64N(7)-1),
-		SortOrder: drawOrZero(g, 60, pb.RangeRequest_SortOrder(g.random.IntN(3))), SortTarget: drawOrZero(g, 60, pb.RangeRequest_SortTarget(g.random.IntN(5))),
-		KeysOnly: g.drawPercent(15), CountOnly: g.drawPercent(10),
+		SortOrder:  drawOrZero(g, 60, pb.RangeRequest_SortOrder(g.random.IntN(3))),
+		SortTarget: drawOrZero(g, 60, pb.RangeRequest_SortTarget(g.random.IntN(5))),
+		KeysOnly:   g.drawPercent(15), CountOnly: g.drawPercent(10),
 		MinModRevision: drawOrZero(g, 10, g.drawRevision()), MaxModRevision: drawOrZero(g, 10, g.drawRevision()),
 		MinCreateRevision: drawOrZero(g, 10, g.drawRevision()), MaxCreateRevision: drawOrZero(g, 10, g.drawRevision()),
 	}
@@ -78,7 +80,10 @@ func (g *generator) drawRangeRequest() *pb.RangeRequest {
 }
 
 func (g *generator) drawPutRequest(ignorePercent float64) *pb.PutRequest {
-	request := &pb.PutRequest{Key: g.drawKey(), PrevKv: g.drawPercent(50), IgnoreValue: g.drawPercent(ignorePercent), IgnoreLease: g.drawPercent(ignorePercent)}
+	request := &pb.PutRequest{
+		Key: g.drawKey(), PrevKv: g.drawPercent(50), IgnoreValue: g.drawPercent(ignorePercent),
+		IgnoreLease: g.drawPercent(ignorePercent),
+	}
 	if !request.IgnoreValue || g.drawPercent(10) {
 		request.Value = g.drawValue()
 	}
@@ -94,7 +99,9 @@ func (g *generator) drawDeleteRequest() *pb.DeleteRangeRequest {
 }
 
 func (g *generator) drawCompare() *pb.Compare {
-	compare := &pb.Compare{Result: pb.Compare_CompareResult(g.random.IntN(4)), Target: pb.Compare_CompareTarget(g.random.IntN(5))}
+	compare := &pb.Compare{
+		Result: pb.Compare_CompareResult(g.random.IntN(4)), Target: pb.Compare_CompareTarget(g.random.IntN(5)),
+	}
 	compare.Key, compare.RangeEnd = g.drawRange(25)
 	// The operand usually, but not always, has the type of Target.
 	switch pickOne(g, compare.Target, compare.Target, compare.Target, pb.Compare_CompareTarget(g.random.IntN(6))) {
@@ -130,7 +137,8 @@ func (g *generator) drawOp(depth int, withDeletes bool) *pb.RequestOp {
 		return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: g.drawDeleteRequest()}}
 	}
 	request := g.drawRangeRequest()
-	request.Revision = max(request.Revision, 0) // A documented difference: only in a transaction, etcd calls a negative revision compacted.
+	// A documented difference: only in a transaction, etcd calls a negative revision compacted.
+	request.Revision = max(request.Revision, 0)
 	return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: request}}
 }
 
@@ -153,7 +161,9 @@ func (g *generator) drawTxnRequest(depth int, withDeletes bool) *pb.TxnRequest {
 
 // drawGrantRequest never asks for a TTL so short that the lease could expire during the test.
 func (g *generator) drawGrantRequest() *pb.LeaseGrantRequest {
-	return &pb.LeaseGrantRequest{ID: pickOne(g, leaseIDs...), TTL: pickOne[int64](g, 3600, 7200, 86400, 9_000_000_000, 9_000_000_001)}
+	return &pb.LeaseGrantRequest{
+		ID: pickOne(g, leaseIDs...), TTL: pickOne[int64](g, 3600, 7200, 86400, 9_000_000_000, 9_000_000_001),
+	}
 }
 
 func (g *generator) drawWatchRequest() *pb.WatchCreateRequest {
@@ -162,7 +172,9 @@ func (g *generator) drawWatchRequest() *pb.WatchCreateRequest {
 		ProgressNotify: g.drawPercent(20), WatchId: drawOrZero(g, 40, g.random.Int64N(4)),
 	}
 	request.Key, request.RangeEnd = g.drawRange(70)
-	for _, filter := range []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT, pb.WatchCreateRequest_NODELETE, 9} {
+	for _, filter := range []pb.WatchCreateRequest_FilterType{
+		pb.WatchCreateRequest_NOPUT, pb.WatchCreateRequest_NODELETE, 9,
+	} {
 		if g.drawPercent(20) {
 			request.Filters = append(request.Filters, filter)
 		}

@@ -25,6 +25,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -81,7 +82,8 @@ func checkAPIServer(t *testing.T, server *apiServer, migrate func([]load)) {
 	// The second compaction is past the revision at which the server's idle watches started.
 	var logAtStart []byte
 	waitUntil(t, func(context.Context) (err error) {
-		if logAtStart, err = os.ReadFile(server.logPath); err == nil && bytes.Count(logAtStart, []byte("compacted rev")) < 2 {
+		if logAtStart, err = os.ReadFile(server.logPath); err == nil &&
+			bytes.Count(logAtStart, []byte("compacted rev")) < 2 {
 			err = errors.New("the server has logged fewer than 2 compactions")
 		}
 		return err
@@ -111,7 +113,8 @@ func checkAPIServer(t *testing.T, server *apiServer, migrate func([]load)) {
 	if compactionCount == 0 {
 		t.Error("the server logged no compaction")
 	}
-	t.Logf("%v watch caches, %v etcd requests, %d compactions", initializations, metrics["etcd_requests_total"], compactionCount)
+	t.Logf("%v watch caches, %v etcd requests, %d compactions", initializations, metrics["etcd_requests_total"],
+		compactionCount)
 }
 
 func startAPIServer(t *testing.T, address string, etcdFlags ...string) *apiServer {
@@ -120,15 +123,18 @@ func startAPIServer(t *testing.T, address string, etcdFlags ...string) *apiServe
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
 	testsupport.RequireNoError(t, err)
 	keyPath, tokenPath := filepath.Join(directory, "service-account.key"), filepath.Join(directory, "tokens.csv")
-	testsupport.RequireNoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(key)}), 0o600))
+	testsupport.RequireNoError(t,
+		os.WriteFile(keyPath,
+			pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(key)}), 0o600))
 	testsupport.RequireNoError(t, os.WriteFile(tokenPath, []byte(server.token+",test,test,system:masters\n"), 0o600))
 	host, port, err := net.SplitHostPort(address)
 	testsupport.RequireNoError(t, err)
-	server.program = startProgram(t, findTool(t, "kubernetes/bin/kube-apiserver"), append(etcdFlags,
+	server.program = startProgram(t, testsite.FindTool(t, "kubernetes/bin/kube-apiserver"), append(etcdFlags,
 		"--etcd-compaction-interval="+compactionInterval.String(),
 		"--bind-address="+host, "--advertise-address="+host, "--secure-port="+port, "--endpoint-reconciler-type=none",
 		"--cert-dir="+directory, "--token-auth-file="+tokenPath, "--service-cluster-ip-range=10.0.0.0/24",
-		"--service-account-key-file="+keyPath, "--service-account-signing-key-file="+keyPath, "--service-account-issuer="+server.url,
+		"--service-account-key-file="+keyPath, "--service-account-signing-key-file="+keyPath,
+		"--service-account-issuer="+server.url,
 		"--vmodule=compact=4")...)
 	waitUntil(t, func(ctx context.Context) error {
 		testsupport.RequireNoError(t, server.checkRunning())
@@ -138,8 +144,11 @@ func startAPIServer(t *testing.T, address string, etcdFlags ...string) *apiServe
 		}
 		roots := x509.NewCertPool()
 		roots.AppendCertsFromPEM(certificates)
-		server.client = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true}}
-		return errors.Join(server.call(ctx, http.MethodGet, "/readyz", nil, nil), server.call(ctx, http.MethodGet, "/api/v1/namespaces/default", nil, nil))
+		server.client = &http.Client{
+			Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, ForceAttemptHTTP2: true},
+		}
+		return errors.Join(server.call(ctx, http.MethodGet, "/readyz", nil, nil),
+			server.call(ctx, http.MethodGet, "/api/v1/namespaces/default", nil, nil))
 	})
 	return server
 }
@@ -193,7 +202,8 @@ func (s *apiServer) callWithinLimit(ctx context.Context, method, path string, bo
 	}
 	end := time.Now()
 	if stalled := s.stalls.SumStalls(start, end); end.Sub(start)-stalled > maxRequestWait {
-		return fmt.Errorf("%s %s took %v with %v of stalls, expected at most %v", method, path, end.Sub(start), stalled, maxRequestWait)
+		return fmt.Errorf("%s %s took %v with %v of stalls, expected at most %v", method, path, end.Sub(start), stalled,
+			maxRequestWait)
 	}
 	return nil
 }
@@ -237,14 +247,17 @@ func (s *apiServer) startController(t *testing.T, name string) load {
 		}
 		// The reply to a delete is a Status, which has no resourceVersion.
 		version := event.Object.Metadata.ResourceVersion
-		if event.Type != eventType || version <= latest || (method != http.MethodDelete && version != object.Metadata.ResourceVersion) {
-			return fmt.Errorf("after resourceVersion %d, %s returned %+v and the watch delivered %+v", latest, method, object, event)
+		if event.Type != eventType || version <= latest ||
+			(method != http.MethodDelete && version != object.Metadata.ResourceVersion) {
+			return fmt.Errorf("after resourceVersion %d, %s returned %+v and the watch delivered %+v", latest, method,
+				object, event)
 		}
 		var list configMap
 		if err := s.callWithinLimit(ctx, http.MethodGet, listPath, nil, &list); err != nil {
 			return err
 		}
-		if latest = list.Metadata.ResourceVersion; latest < version {
+		latest = list.Metadata.ResourceVersion
+		if latest < version {
 			return fmt.Errorf("a list has resourceVersion %d after a write at %d", latest, version)
 		}
 		return nil

@@ -49,7 +49,8 @@ func waitForRounds(t *testing.T, step string, loads []load) {
 				expectedCounts[index] = count + roundsPerStep
 			}
 			if count < expectedCounts[index] {
-				pending = fmt.Errorf("after step %q, %s has completed %d rounds; expected %d", step, load.name, count, expectedCounts[index])
+				pending = fmt.Errorf("after step %q, %s has completed %d rounds; expected %d", step, load.name, count,
+					expectedCounts[index])
 			}
 		}
 		return pending

@@ -70,13 +70,14 @@ func (s *site) startPatroni(name string) patroni {
 	t.Cleanup(func() { os.RemoveAll(directory) })
 	testsupport.RequireNoError(t, os.Chmod(directory, 0o777))
 	restAddress, configPath := s.reserveAddress(name+"-rest"), filepath.Join(directory, "patroni.yaml")
-	config := fmt.Sprintf(patroniConfig, name, restAddress, strings.Join(s.listEndpoints(), ","), s.reserveAddress(name),
-		directory, binaryDirectories[0])
+	config := fmt.Sprintf(patroniConfig, name, restAddress, strings.Join(s.listEndpoints(), ","),
+		s.reserveAddress(name), directory, binaryDirectories[0])
 	testsupport.RequireNoError(t, os.WriteFile(configPath, []byte(config), 0o644))
 	command := []string{"env", "--chdir", directory, "patroni", configPath}
 	if os.Geteuid() == 0 {
 		// PostgreSQL refuses to run as root.
-		command = append([]string{"setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups", "--pdeathsig=keep"}, command...)
+		command = append([]string{"setpriv", "--reuid=nobody", "--regid=nogroup", "--clear-groups", "--pdeathsig=keep"},
+			command...)
 	}
 	member := patroni{startProgram(t, command[0], command[1:]...), restAddress}
 	t.Cleanup(func() {
@@ -127,9 +128,11 @@ func TestPatroniKeepsItsLeaderThroughMigration(t *testing.T) {
 		leader, err := etcd.Get(t.Context(), patroniLeaderKey)
 		testsupport.RequireNoError(t, err)
 		if leader.Count != 1 || string(leader.Kvs[0].Value) != "first" || replicaState.Role != "replica" {
-			t.Fatalf("the leader key is %v and the second member %+v, expected the first to lead", leader.Kvs, replicaState)
+			t.Fatalf("the leader key is %v and the second member %+v, expected the first to lead", leader.Kvs,
+				replicaState)
 		}
-		return fmt.Sprintf("%+v, %+v, and a leader key of revision %d", primaryState, replicaState, leader.Kvs[0].CreateRevision)
+		return fmt.Sprintf("%+v, %+v, and a leader key of revision %d", primaryState, replicaState,
+			leader.Kvs[0].CreateRevision)
 	}
 	initial := describeCluster()
 	s.migrateUnderLoad(func() {

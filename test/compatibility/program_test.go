@@ -7,26 +7,15 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
-
-// findTool returns the absolute path of a file that .ci/install-tools puts in bin/.
-func findTool(t testing.TB, name string) string {
-	t.Helper()
-	path, err := filepath.Abs(filepath.Join("..", "..", "bin", name))
-	testsupport.RequireNoError(t, err)
-	if _, err := os.Stat(path); err != nil {
-		t.Fatalf("%v; run .ci/install-tools", err)
-	}
-	return path
-}
 
 // program is an external process that ends with the test.
 type program struct {
@@ -91,7 +80,8 @@ func (p *program) waitForLines(t *testing.T, count int) {
 // startEtcd starts a stock etcd cluster of one member, and returns it with its client address.
 func (s *site) startEtcd() (*program, string) {
 	address, peerURL := s.reserveAddress("etcd"), "http://"+s.reserveAddress("etcd-peer")
-	return startProgram(s.t, findTool(s.t, "etcd"), "--data-dir", s.t.TempDir(),
+	return startProgram(s.t, testsite.FindTool(s.t, "etcd"), "--data-dir", s.t.TempDir(),
 		"--listen-client-urls", "http://"+address, "--advertise-client-urls", "http://"+address,
-		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL), address
+		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster",
+		"default="+peerURL), address
 }

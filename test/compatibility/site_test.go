@@ -2,9 +2,7 @@ package compatibility
 
 import (
 	"context"
-	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -14,8 +12,8 @@ import (
 	"github.com/zorvanne/cutover/internal/cli"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/orchestrator"
-	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -24,13 +22,13 @@ const (
 	waitTimeout = time.Minute
 	groupName   = "native"
 
-	maxLoggedRefusalCount = 3
-
 	stopSourceStep = "stop the source"
 )
 
 // migrationSteps is a migration, a rollback and a second migration.
-var migrationSteps = []string{"seed", "verify", "move all", "promote", "rollback all", "verify", "move all", "promote", "retire", stopSourceStep}
+var migrationSteps = []string{
+	"seed", "verify", "move all", "promote", "rollback all", "verify", "move all", "promote", "retire", stopSourceStep,
+}
 
 func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, cli.Main) }
 
@@ -44,42 +42,25 @@ type site struct {
 
 func startSite(t *testing.T) *site {
 	t.Helper()
-	testsupport.SkipIfShort(t)
 	config := testbed.Config{
-		Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: []string{groupName},
+		Groups:   []string{groupName},
 		Settings: plan.Settings{BakeTime: new(time.Millisecond)},
 	}
-	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(t, err)
-	t.Cleanup(func() { bed.Close() })
-	monitor := testbed.StartMonitor(bed.Plan, nil)
-	t.Cleanup(monitor.Close)
-	testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
+	bed := testsite.Start(t, config)
+	monitor := testsite.StartMonitor(t, bed, nil)
 	return &site{Site: bed.Plan.Sites[0], t: t, testbed: bed, orchestrator: monitor.Orchestrator}
 }
 
 // listEndpoints returns the endpoints that a stock client needs for a whole migration.
 func (s *site) listEndpoints() []string { return slices.Concat(s.Source.Endpoints, s.ListGateways()) }
 
-// runStep runs a step, such as "move all". It repeats a refused step, because a slow machine may fail a gate.
+// runStep runs one of migrationSteps.
 func (s *site) runStep(text string) error {
 	if text == stopSourceStep {
 		s.testbed.Select(0, testbed.RoleSource).Shutdown()
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(s.t.Context(), 2*waitTimeout)
-	defer cancel()
-	action, group, _ := strings.Cut(text, " ")
-	refusalCount := 0
-	return testbed.WaitUntil(ctx, waitTimeout, func(ctx context.Context) error {
-		_, err := s.orchestrator.RunStep(ctx, s.Name, core.Step{Action: core.Action(action), Group: group}, nil)
-		if err != nil {
-			if refusalCount++; refusalCount <= maxLoggedRefusalCount {
-				s.t.Log(err)
-			}
-		}
-		return err
-	})
+	return testsite.RunStep(s.t, s.orchestrator, s.Name, text)
 }
 
 // newEtcdClient returns a stock clientv3 client that is closed when the test ends.

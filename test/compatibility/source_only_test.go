@@ -16,6 +16,7 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -23,7 +24,7 @@ import (
 func (s *site) listSourcePaths() map[string][]string {
 	return map[string][]string{
 		"direct":       s.Source.Endpoints,
-		"TCP proxy":    {startTCPProxy(s.t, s.Source.Endpoints)},
+		"TCP proxy":    {testsite.StartProxy(s.t, testsite.ProxyConfig{Backends: s.Source.Endpoints}).Address},
 		"HTTP/2 proxy": {startHTTP2Proxy(s.t, s.Source.Endpoints)},
 	}
 }
@@ -33,7 +34,9 @@ func (s *site) migrateWithSourceRunning(loads []load) {
 	s.t.Helper()
 	compact := newCompactor(s.t, newEtcdClient(s.t, clientv3.Config{Endpoints: s.Source.Endpoints}))
 	waitForRounds(s.t, "", loads)
-	for _, step := range slices.DeleteFunc(slices.Clone(migrationSteps), func(step string) bool { return step == stopSourceStep }) {
+	for _, step := range slices.DeleteFunc(slices.Clone(migrationSteps), func(step string) bool {
+		return step == stopSourceStep
+	}) {
 		start := time.Now()
 		testsupport.RequireNoError(s.t, s.runStep(step))
 		s.t.Logf("%s: %s", step, time.Since(start).Round(time.Millisecond))
@@ -66,8 +69,8 @@ func (o *strictObserver) newConfig(endpoints []string) clientv3.Config {
 	) error {
 		return o.recordError(ctx, method, invoke(ctx, method, request, reply, connection, options...))
 	}
-	interceptStream := func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string,
-		open grpc.Streamer, options ...grpc.CallOption,
+	interceptStream := func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
+		method string, open grpc.Streamer, options ...grpc.CallOption,
 	) (grpc.ClientStream, error) {
 		stream, err := open(ctx, description, connection, method, options...)
 		return &strictStream{stream, ctx, method, o}, o.recordError(ctx, method, err)
@@ -118,7 +121,8 @@ func runLockRound(ctx context.Context, endpoints []string, holderCount *atomic.I
 	return errors.Join(err, mutex.Unlock(ctx), session.Close(), observer.getFailure())
 }
 
-// startWatchLoad keeps one client and one stream of watchCount watches for the whole test. Each round uses the next watch.
+// startWatchLoad keeps one client and one stream of watchCount watches for the whole test. Each round uses the next
+// watch.
 func startWatchLoad(t *testing.T, name string, endpoints []string, watchCount int) load {
 	var observer strictObserver
 	etcd := newEtcdClient(t, observer.newConfig(endpoints))

@@ -14,6 +14,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -31,10 +32,11 @@ func TestSourceServesBeforeAndAfterPromote(t *testing.T) {
 }
 
 func checkEtcdctlCommands(t *testing.T, endpoints []string, key string) {
-	etcdctl := findTool(t, "etcdctl")
+	etcdctl := testsite.FindTool(t, "etcdctl")
 	expectOutput := func(commandLine, input, expected string) string {
 		t.Helper()
-		command := exec.CommandContext(t.Context(), etcdctl, listEtcdctlArguments(endpoints, strings.Fields(commandLine)...)...)
+		command := exec.CommandContext(t.Context(), etcdctl,
+			listEtcdctlArguments(endpoints, strings.Fields(commandLine)...)...)
 		command.Stdin = strings.NewReader(input)
 		output, err := command.CombinedOutput()
 		if err != nil || !strings.Contains(string(output), expected) {
@@ -82,7 +84,8 @@ func checkClientv3Calls(t *testing.T, endpoints []string, key string) {
 	}
 	lease, err := etcd.Grant(ctx, 600)
 	testsupport.RequireNoError(t, err)
-	txn, err := etcd.Txn(ctx).If(mutexes[0].IsOwner()).Then(clientv3.OpPut(key, "value", clientv3.WithLease(lease.ID))).Commit()
+	txn, err := etcd.Txn(ctx).If(mutexes[0].IsOwner()).Then(clientv3.OpPut(key, "value",
+		clientv3.WithLease(lease.ID))).Commit()
 	testsupport.RequireNoError(t, err)
 	stored, err := etcd.Get(ctx, key)
 	testsupport.RequireNoError(t, err)

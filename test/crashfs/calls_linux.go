@@ -45,7 +45,9 @@ func (f *FileSystem) handleCall(call *systemCall, path string) (uintptr, unix.Er
 	isDirectory := status.Mode&unix.S_IFMT == unix.S_IFDIR
 	switch call.number {
 	case unix.SYS_PWRITE64:
-		f.record(file, operation{kind: kindWrite, offset: int64(arguments[3]), data: readMemory(arguments[1], int(result))})
+		f.record(file, operation{
+			kind: kindWrite, offset: int64(arguments[3]), data: readMemory(arguments[1], int(result)),
+		})
 	case unix.SYS_FTRUNCATE, unix.SYS_TRUNCATE:
 		f.record(file, operation{kind: kindTruncate, offset: int64(arguments[1])})
 	case unix.SYS_FALLOCATE:
@@ -56,7 +58,8 @@ func (f *FileSystem) handleCall(call *systemCall, path string) (uintptr, unix.Er
 	case unix.SYS_OPENAT, unix.SYS_MKDIRAT:
 		if file == nil {
 			f.lastID++
-			f.record(f.addFile(path, f.lastID), operation{to: f.getEntry(path), isDirectory: call.number == unix.SYS_MKDIRAT})
+			f.record(f.addFile(path, f.lastID),
+				operation{to: f.getEntry(path), isDirectory: call.number == unix.SYS_MKDIRAT})
 		} else if arguments[2]&unix.O_TRUNC != 0 {
 			f.record(file, operation{kind: kindTruncate})
 		}
@@ -92,7 +95,8 @@ func (f *FileSystem) record(file *liveFile, op operation) {
 	op.file = file.id
 	f.trace = append(f.trace, op)
 	before := len(file.blocks)
-	if file.apply(op); f.freeBlockCount >= 0 {
+	file.apply(op)
+	if f.freeBlockCount >= 0 {
 		f.freeBlockCount = max(0, f.freeBlockCount+int64(before-len(file.blocks)))
 	}
 }
@@ -116,7 +120,8 @@ func (f *FileSystem) recordAppend(file *liveFile, path string) {
 func (f *FileSystem) sync(file *liveFile, path string) (errno unix.Errno) {
 	kind := kindSync
 	if f.getSyncError != nil {
-		if errno = f.getSyncError(path); errno != 0 {
+		errno = f.getSyncError(path)
+		if errno != 0 {
 			kind = kindFailedSync
 		}
 	}

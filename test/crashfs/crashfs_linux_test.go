@@ -55,7 +55,9 @@ func TestPowerLossKeepsWhatWasSyncedAndAnyOfTheRest(t *testing.T) {
 			{func() error { return os.Rename(a, b) }, []string{"a=one;", "b=one;"}},
 			{func() error { return errors.Join(syncPath(root), os.Truncate(b, 2)) }, []string{"b=on;", "b=one;"}},
 			{func() error { return errors.Join(syncPath(b), os.Remove(b)) }, []string{"", "b=on;"}},
-			{func() error { return errors.Join(os.WriteFile(a, []byte("two"), 0o600), syncPath(a), syncPath(root)) }, []string{"a=two;"}},
+			{func() error {
+				return errors.Join(os.WriteFile(a, []byte("two"), 0o600), syncPath(a), syncPath(root))
+			}, []string{"a=two;"}},
 			{func() error {
 				f.SetSyncErrors(func(string) unix.Errno { return unix.EIO })
 				if err := errors.Join(overwriteFile(a, []byte("o")), syncPath(a)); !errors.Is(err, unix.EIO) {
@@ -68,7 +70,8 @@ func TestPowerLossKeepsWhatWasSyncedAndAnyOfTheRest(t *testing.T) {
 			testsupport.RequireNoError(t, step.run())
 			killed := f.KillProcess(f.GetPoint())
 			if describeFiles(killed) != describeFiles(f) {
-				t.Fatalf("step %d: files = %q after a process crash, expected %q", index, describeFiles(killed), describeFiles(f))
+				t.Fatalf("step %d: files = %q after a process crash, expected %q", index, describeFiles(killed),
+					describeFiles(f))
 			}
 			outcomes := map[string]bool{}
 			for seed := range uint64(60) {
@@ -95,6 +98,7 @@ func TestWritesAreTornAndTakeSpace(t *testing.T) {
 		if err := overwriteFile(f.GetPath("b"), data); !isTorn || !errors.Is(err, unix.ENOSPC) {
 			t.Fatalf("isTorn = %t and error = %v, expected true and ENOSPC", isTorn, err)
 		}
-		testsupport.RequireNoError(t, errors.Join(overwriteFile(f.GetPath("a"), data), os.Remove(f.GetPath("a")), overwriteFile(f.GetPath("b"), data)))
+		testsupport.RequireNoError(t, errors.Join(overwriteFile(f.GetPath("a"), data), os.Remove(f.GetPath("a")),
+			overwriteFile(f.GetPath("b"), data)))
 	})
 }

@@ -48,7 +48,9 @@ func mount(t testing.TB, trace []operation) *FileSystem {
 	t.Helper()
 	root, err := filepath.EvalSymlinks(t.TempDir())
 	testsupport.RequireNoError(t, err)
-	f := &FileSystem{t: t, root: root, trace: slices.Clip(trace), files: map[uint64]*liveFile{}, lastID: rootID, freeBlockCount: -1}
+	f := &FileSystem{
+		t: t, root: root, trace: slices.Clip(trace), files: map[uint64]*liveFile{}, lastID: rootID, freeBlockCount: -1,
+	}
 	for _, op := range trace {
 		f.lastID = max(f.lastID, op.file, op.from.directory, op.to.directory)
 	}
@@ -89,7 +91,8 @@ func (f *FileSystem) buildFile(path string, id fileID) error {
 		case kindTruncate:
 			err = file.Truncate(op.offset)
 		case kindPunch:
-			err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, op.offset, op.length)
+			err = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, op.offset,
+				op.length)
 		}
 		live.apply(op)
 	}
@@ -216,7 +219,8 @@ func (f *FileSystem) CheckPowerLosses(start Point, check func(point Point, crash
 	for _, point := range f.ListPoints(start) {
 		losses, count := []Loss{{}}, len(listUnsynced(f.getTrace()[:point]))
 		for number := 1; number <= count; number++ {
-			if losses = append(losses, Loss{Only: number}); count > 2 {
+			losses = append(losses, Loss{Only: number})
+			if count > 2 {
 				losses = append(losses, Loss{Except: number})
 			}
 		}

@@ -31,6 +31,7 @@ var mounts sync.Map
 // modifications are intercepted. A seccomp filter cannot be removed, and would slow other tests.
 // body must start no process.
 func RunIsolated(t *testing.T, body func()) {
+	testsupport.SkipIfShort(t)
 	if os.Getenv(isolatedVariable) == t.Name() {
 		if errno := startInterception(); errno != 0 {
 			testsupport.SkipUnsupported(t, "seccomp user notification needs Linux 5.19: %v", errno)
@@ -69,17 +70,23 @@ type callResult struct {
 // newFilter selects the calls that modify files, and those of openat that may.
 func newFilter() []unix.SockFilter {
 	const (
-		load, jumpIfEqual, jumpIfAnySet = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ, unix.BPF_JMP | unix.BPF_JSET
+		load, jumpIfEqual, jumpIfAnySet = unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, unix.BPF_JMP | unix.BPF_JEQ,
+			unix.BPF_JMP | unix.BPF_JSET
 		// The low half of a little-endian argument in struct seccomp_data.
 		thirdArgument, sixthArgument = 16 + 2*8, 16 + 5*8
 	)
-	notify, allow := unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_USER_NOTIF}, unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}
-	filter := []unix.SockFilter{{Code: load, K: sixthArgument}, {Code: jumpIfEqual, K: bypassMarker, Jf: 1}, allow, {Code: load}}
-	for _, number := range []uint32{unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_SYNCFS, unix.SYS_PWRITE64, unix.SYS_FTRUNCATE, unix.SYS_TRUNCATE,
+	notify, allow := unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_USER_NOTIF},
+		unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW}
+	filter := []unix.SockFilter{
+		{Code: load, K: sixthArgument}, {Code: jumpIfEqual, K: bypassMarker, Jf: 1}, allow, {Code: load},
+	}
+	for _, number := range []uint32{unix.SYS_FSYNC, unix.SYS_FDATASYNC, unix.SYS_SYNCFS, unix.SYS_PWRITE64,
+		unix.SYS_FTRUNCATE, unix.SYS_TRUNCATE,
 		unix.SYS_FALLOCATE, unix.SYS_MKDIRAT, unix.SYS_RENAMEAT, unix.SYS_LINKAT, unix.SYS_UNLINKAT} {
 		filter = append(filter, unix.SockFilter{Code: jumpIfEqual, K: number, Jf: 1}, notify)
 	}
-	return append(filter, unix.SockFilter{Code: jumpIfEqual, K: unix.SYS_OPENAT, Jf: 3}, unix.SockFilter{Code: load, K: thirdArgument},
+	return append(filter, unix.SockFilter{Code: jumpIfEqual, K: unix.SYS_OPENAT, Jf: 3},
+		unix.SockFilter{Code: load, K: thirdArgument},
 		unix.SockFilter{Code: jumpIfAnySet, K: unix.O_CREAT | unix.O_TRUNC, Jf: 1}, notify, allow)
 }
 
@@ -92,8 +99,10 @@ func startInterception() unix.Errno {
 	}
 	filter := newFilter()
 	// Without WAIT_KILLABLE_RECV, a preemption signal would restart a call that the handler has executed.
-	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_TSYNC | unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
-	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})))
+	const flags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_TSYNC |
+		unix.SECCOMP_FILTER_FLAG_TSYNC_ESRCH | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
+	listener, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags,
+		uintptr(unsafe.Pointer(&unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]})))
 	if errno == 0 {
 		go handleCalls(listener)
 	}
@@ -103,7 +112,8 @@ func startInterception() unix.Errno {
 func handleCalls(listener uintptr) {
 	for {
 		var call systemCall
-		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_RECV, uintptr(unsafe.Pointer(&call))); errno != 0 {
+		if _, _, errno := unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_RECV,
+			uintptr(unsafe.Pointer(&call))); errno != 0 {
 			continue // A signal has interrupted this call or the intercepted one, which restarts.
 		}
 		result := callResult{id: call.id, flags: unix.SECCOMP_USER_NOTIF_FLAG_CONTINUE}
@@ -113,7 +123,8 @@ func handleCalls(listener uintptr) {
 			result = callResult{id: call.id, value: int64(value), negatedErrno: -int32(errno)}
 		}
 		for errno := unix.EINTR; errno == unix.EINTR; {
-			_, _, errno = unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_SEND, uintptr(unsafe.Pointer(&result)))
+			_, _, errno = unix.Syscall(unix.SYS_IOCTL, listener, unix.SECCOMP_IOCTL_NOTIF_SEND,
+				uintptr(unsafe.Pointer(&result)))
 		}
 	}
 }
@@ -130,7 +141,8 @@ func findMount(path string) *FileSystem {
 // execute makes the call for its thread, whose descriptors and memory the handler shares.
 func (c *systemCall) execute() (uintptr, unix.Errno) {
 	a := c.arguments
-	result, _, errno := unix.Syscall6(uintptr(c.number), uintptr(a[0]), uintptr(a[1]), uintptr(a[2]), uintptr(a[3]), uintptr(a[4]), bypassMarker)
+	result, _, errno := unix.Syscall6(uintptr(c.number), uintptr(a[0]), uintptr(a[1]), uintptr(a[2]), uintptr(a[3]),
+		uintptr(a[4]), bypassMarker)
 	return result, errno
 }
 
@@ -171,7 +183,8 @@ func readMemory(address uint64, length int) []byte {
 	data := make([]byte, length+1)
 	local := unix.Iovec{Base: &data[0]}
 	local.SetLen(length)
-	count, err := unix.ProcessVMReadv(os.Getpid(), []unix.Iovec{local}, []unix.RemoteIovec{{Base: uintptr(address), Len: length}}, 0)
+	count, err := unix.ProcessVMReadv(os.Getpid(), []unix.Iovec{local},
+		[]unix.RemoteIovec{{Base: uintptr(address), Len: length}}, 0)
 	if err != nil {
 		panic(fmt.Sprintf("read %d bytes at address %#x: %v", length, address, err))
 	}

@@ -1,9 +1,3 @@
-// Package crashfs is a file system for tests that loses unsynced writes, fills up and fails syncs.
-//
-// It records the system calls of its own process on a real directory, so it covers
-// libraries such as bbolt, and production code has no hook for it. A crash is a
-// new directory, built from the recorded operations that survive. Code under test
-// overwrites with pwrite(2): of write(2), only what extends a file is recorded.
 package crashfs
 
 import (
@@ -55,7 +49,8 @@ type operation struct {
 type Point int
 
 // listUnsynced returns the ascending indexes of the operations that a power loss after trace may drop.
-// A sync covers only its own file's contents, or its own directory's entries, and nothing that a failed sync has covered.
+// A sync covers only its own file's contents, or its own directory's entries, and nothing that a failed sync has
+// covered.
 func listUnsynced(trace []operation) (indexes []int) {
 	isSynced := map[fileID]bool{0: true}
 	for index, op := range slices.Backward(trace) {
@@ -65,7 +60,8 @@ func listUnsynced(trace []operation) (indexes []int) {
 		switch {
 		case op.kind == kindSync || op.kind == kindFailedSync:
 			isSynced[op.file] = op.kind == kindSync
-		case op.kind == kindEntry && (!isSynced[op.from.directory] || !isSynced[op.to.directory]), op.kind != kindEntry && !isSynced[op.file]:
+		case op.kind == kindEntry && (!isSynced[op.from.directory] || !isSynced[op.to.directory]),
+			op.kind != kindEntry && !isSynced[op.file]:
 			indexes = append(indexes, index)
 		}
 	}
@@ -77,7 +73,8 @@ func listUnsynced(trace []operation) (indexes []int) {
 type Loss struct {
 	// Seed, if not 0, keeps each unsynced operation or not at random, and tears writes.
 	Seed uint64
-	// Only, if not 0, keeps just the unsynced operation with that number, counted from 1. Except keeps all but that one.
+	// Only, if not 0, keeps just the unsynced operation with that number, counted from 1. Except keeps all but that
+	// one.
 	Only, Except int
 }
 
@@ -93,7 +90,8 @@ func applyLoss(trace []operation, loss Loss) []operation {
 	var kept []operation
 	for index, op := range slices.Backward(trace) {
 		number := numbers[index]
-		isKept := number == 0 || number == loss.Only || loss.Except != 0 && number != loss.Except || loss.Seed != 0 && random.IntN(2) == 0
+		isKept := number == 0 || number == loss.Only || loss.Except != 0 && number != loss.Except ||
+			loss.Seed != 0 && random.IntN(2) == 0
 		switch {
 		case op.kind == kindEntry && (isKept || isKeptEntry[op.from] || isKeptEntry[op.to]):
 			isKeptEntry[op.from], isKeptEntry[op.to] = true, true

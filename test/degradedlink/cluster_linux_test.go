@@ -18,14 +18,13 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/cli"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 const (
 	nodeCount    = 5
 	setupTimeout = time.Minute
-	// namespaceVariable is set once the test binary runs in a network namespace of its own.
-	namespaceVariable = "CUTOVER_TEST_HAS_NAMESPACE"
 )
 
 var (
@@ -38,16 +37,8 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	if os.Geteuid() != 0 || os.Getenv(namespaceVariable) != "" {
-		testsupport.RunTestsOrCommand(m, cli.Main)
-	}
-	os.Setenv(namespaceVariable, "1")
-	unshare, err := exec.LookPath("unshare")
-	if err == nil {
-		err = syscall.Exec(unshare, append([]string{unshare, "--net"}, os.Args...), os.Environ())
-	}
-	fmt.Fprintln(os.Stderr, "enter a network namespace:", err)
-	os.Exit(1)
+	testsite.EnterNamespace("--net")
+	testsupport.RunTestsOrCommand(m, cli.Main)
 }
 
 // node is a server behind a veth pair, whose other end is routerDevice in the test's namespace.
@@ -85,24 +76,26 @@ func startProcess(t *testing.T, command *exec.Cmd) *os.Process {
 // newNode disables segmentation offload, so that the faults apply to packets of at most the MTU.
 func newNode(t *testing.T, clusterNumber int32, number int) *node {
 	subnet := fmt.Sprintf("10.%d.%d", clusterNumber, number)
-	n := &node{name: fmt.Sprint("n", number), host: subnet + ".2", routerDevice: fmt.Sprintf("veth%d-%d", clusterNumber, number)}
+	n := &node{
+		name: fmt.Sprint("n", number), host: subnet + ".2",
+		routerDevice: fmt.Sprintf("veth%d-%d", clusterNumber, number),
+	}
 	holder := exec.Command("sleep", "infinity")
 	holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	processID := strconv.Itoa(startProcess(t, holder).Pid)
 	n.namespacePrefix = []string{"nsenter", "--net", "--target", processID}
-	runCommand(t, nil, "ip", "link", "add", "name", n.routerDevice, "type", "veth", "peer", "name", "eth0", "netns", processID)
+	runCommand(t, nil, "ip", "link", "add", "name", n.routerDevice, "type", "veth", "peer", "name", "eth0", "netns",
+		processID)
 	runCommand(t, nil, "ip", "address", "add", subnet+".1/24", "dev", n.routerDevice)
 	runCommand(t, nil, "ip", "link", "set", n.routerDevice, "gso_max_segs", "1", "up")
 	runCommand(t, n.namespacePrefix, "sh", "-ec", fmt.Sprintf(
-		"ip link set lo up; ip address add %s/24 dev eth0; ip link set eth0 gso_max_segs 1 up; ip route add default via %s.1", n.host, subnet))
+		"ip link set lo up; ip address add %s/24 dev eth0; ip link set eth0 gso_max_segs 1 up; ip route add default "+
+			"via %s.1", n.host, subnet))
 	return n
 }
 
 // startCluster runs each server behind commandPrefix.
 func startCluster(t *testing.T, commandPrefix ...string) *cluster {
-	if os.Geteuid() != 0 {
-		t.Skip("network namespaces need root")
-	}
 	runCommand(t, nil, "ip", "link", "set", "lo", "up")
 	testsupport.RequireNoError(t, os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0))
 	c, number, directory := &cluster{t: t}, lastClusterNumber.Add(1), t.TempDir()
@@ -115,7 +108,8 @@ func startCluster(t *testing.T, commandPrefix ...string) *cluster {
 		n.logPath = filepath.Join(directory, n.name+".log")
 		logFile, err := os.Create(n.logPath)
 		testsupport.RequireNoError(t, err)
-		arguments := append(append(n.namespacePrefix[1:], commandPrefix...), n.getServeArguments(directory, strings.Join(peers, ","))...)
+		arguments := append(append(n.namespacePrefix[1:], commandPrefix...),
+			n.getServeArguments(directory, strings.Join(peers, ","))...)
 		command := exec.Command(n.namespacePrefix[0], arguments...)
 		command.Stderr = logFile
 		n.process = startProcess(t, command)
@@ -134,7 +128,8 @@ func startCluster(t *testing.T, commandPrefix ...string) *cluster {
 	}
 	if *usesGateway {
 		c.gateways = []string{fmt.Sprintf("10.%d.1.1:2379", number)}
-		startProcess(t, exec.Command(*binaryPath, "serve", "gateway", "--name", "gateway", "--listen", c.gateways[0], "--insecure",
+		startProcess(t, exec.Command(*binaryPath, "serve", "gateway", "--name", "gateway", "--listen", c.gateways[0],
+			"--insecure",
 			"--cluster", "source", "--version", "v1", "--endpoints", strings.Join(c.listEndpoints(), ",")))
 	}
 	return c
@@ -145,13 +140,15 @@ func (n *node) getServeArguments(directory, peers string) []string {
 	if *etcdPath != "" {
 		clientURL, peerURL := "http://"+n.host+":2379", "http://"+n.host+":2380"
 		return []string{
-			*etcdPath, "--name", n.name, "--data-dir", dataDirectory, "--initial-cluster", strings.ReplaceAll(peers, "=", "=http://"),
+			*etcdPath, "--name", n.name, "--data-dir", dataDirectory, "--initial-cluster",
+			strings.ReplaceAll(peers, "=", "=http://"),
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL, "--listen-peer-urls", peerURL,
 			"--initial-advertise-peer-urls", peerURL, "--listen-metrics-urls", "http://" + n.host + ":2390",
 		}
 	}
 	return []string{
-		*binaryPath, "serve", "node", "--version", "v1", "--cluster", "source", "--name", n.name, "--data-dir", dataDirectory,
+		*binaryPath, "serve", "node", "--version", "v1", "--cluster", "source", "--name", n.name, "--data-dir",
+		dataDirectory,
 		"--peers", peers, "--listen", n.host + ":2379", "--debug-listen", n.host + ":2390", "--insecure",
 	}
 }
@@ -163,7 +160,9 @@ func (n *node) readLog() string {
 
 // fetchPage returns a page of the node's debug listener, and whether its status was OK.
 func (n *node) fetchPage(path string) (text string, isOK bool) {
-	response, err := (&http.Client{Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true}}).Get("http://" + n.host + ":2390" + path)
+	response, err := (&http.Client{
+		Timeout: time.Second, Transport: &http.Transport{DisableKeepAlives: true},
+	}).Get("http://" + n.host + ":2390" + path)
 	if err != nil {
 		return "", false
 	}

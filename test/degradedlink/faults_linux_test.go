@@ -26,7 +26,8 @@ var (
 	faultDuration = flag.Duration("fault-duration", 15*time.Second, "duration of the load with the fault")
 )
 
-// fault is a token bucket at the sending end of the link, or a classic BPF program that drops packets at its receiving end.
+// fault is a token bucket at the sending end of the link, or a classic BPF program that drops packets at its receiving
+// end.
 type fault struct{ name, tokenBucket, filter string }
 
 // newDropFilter returns a program that drops a packet if the value that loadInstruction yields exceeds limit.
@@ -56,7 +57,8 @@ func (f fault) inject(t *testing.T, n *node, isInbound bool) {
 		return
 	}
 	runCommand(t, prefix, "tc", "qdisc", "add", "dev", device, "clsact")
-	runCommand(t, prefix, "tc", "filter", "add", "dev", device, "ingress", "protocol", "ip", "bpf", "direct-action", "bytecode", f.filter)
+	runCommand(t, prefix, "tc", "filter", "add", "dev", device, "ingress", "protocol", "ip", "bpf", "direct-action",
+		"bytecode", f.filter)
 }
 
 func TestDegradedLinkDelaysNoRequestByTwoSeconds(t *testing.T) {
@@ -79,7 +81,7 @@ func TestDegradedLinkDelaysNoRequestByTwoSeconds(t *testing.T) {
 }
 
 // TestCutOffNodeReturnsOverBusyLinks loads the leader's uplink by half, so that the catch-up can fill it.
-// It has no clientv3, which leaves a silent server only by its own pings.
+// It has no clientv3, which leaves an unresponsive server only by its own pings.
 func TestCutOffNodeReturnsOverBusyLinks(t *testing.T) {
 	for offset, role := range []string{"leader", "follower"} {
 		t.Run(role, func(t *testing.T) {
@@ -111,7 +113,9 @@ func (c *cluster) openClientSets() []*clientSet {
 	if *etcdPath != "" {
 		return []*clientSet{newClientSet("clientv3", 30, c.openStockClient)}
 	}
-	return []*clientSet{newClientSet("clientv3", 10, c.openStockClient), newClientSet("library", 20, c.openLibraryClient)}
+	return []*clientSet{
+		newClientSet("clientv3", 10, c.openStockClient), newClientSet("library", 20, c.openLibraryClient),
+	}
 }
 
 // measureWaits loads sets from faultDelay before runFault until it returns.
@@ -129,7 +133,8 @@ func (c *cluster) measureWaits(sets []*clientSet, valueBytes int, runFault func(
 	}()
 	for _, set := range sets {
 		lostCount := set.countLostLeases()
-		c.t.Logf("%s %s: longest write %v, read %v, %d leases lost, %d terms", c.t.Name(), set.name, &set.writes, &set.reads, lostCount, c.countElections())
+		c.t.Logf("%s %s: longest write %v, read %v, %d leases lost, %d terms", c.t.Name(), set.name, &set.writes,
+			&set.reads, lostCount, c.countElections())
 		// clientv3 does not repeat a write with an unknown outcome.
 		hasFailure := set.reads.failureCount > 0 || set.name != "clientv3" && set.writes.failureCount > 0
 		if max(set.writes.longestWait, set.reads.longestWait) > maxWait || lostCount > 0 || hasFailure {

@@ -111,7 +111,8 @@ func (s *waitSummary) measureRequest(send func(context.Context) error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.longestWait = max(s.longestWait, wait)
-	if s.requestCount++; err != nil {
+	s.requestCount++
+	if err != nil {
 		s.failureCount++
 	}
 }
@@ -147,7 +148,9 @@ func (s *clientSet) startLoad(ctx context.Context, group *sync.WaitGroup, valueB
 				group.Go(func() {
 					s.writes.measureRequest(func(ctx context.Context) error { return opened.put(ctx, key, value) })
 				})
-				group.Go(func() { s.reads.measureRequest(func(ctx context.Context) error { return opened.get(ctx, key) }) })
+				group.Go(func() {
+					s.reads.measureRequest(func(ctx context.Context) error { return opened.get(ctx, key) })
+				})
 			})
 		})
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -42,15 +43,12 @@ func TestBackgroundTopologySeedsV2FromEtcd(t *testing.T) {
 
 func TestSiteFromEtcdIsAnOrdinaryV2Site(t *testing.T) {
 	s := &site{t: t, directory: t.TempDir()}
-	var err error
-	s.Testbed, err = testbed.Start(testbed.Config{
-		Binary: os.Args[0], Directory: s.directory, SiteCount: 1, GatewayCount: 1, TLS: true,
+	s.Testbed = testsite.Start(t, testbed.Config{
+		Directory: s.directory, GatewayCount: 1, TLS: true,
 		Settings: plan.Settings{BakeTime: new(time.Millisecond)},
 		// .ci/install-tools builds these.
 		Etcd: &testbed.EtcdPrograms{Source: "../../bin/etcd", Etcdutl: "../../bin/etcdutl", IsTargetV2: true},
-	}, func(err error) { t.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(t, err)
-	t.Cleanup(func() { s.Close() })
+	})
 	planned := &s.Plan.Sites[0]
 	tlsConfig, err := planned.Source.TLS.LoadClientConfig()
 	testsupport.RequireNoError(t, err)

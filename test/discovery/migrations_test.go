@@ -26,6 +26,7 @@ import (
 	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -54,19 +55,17 @@ type application struct {
 }
 
 func TestApplicationsFollowTwoMigrationsWithoutARestart(t *testing.T) {
-	testsupport.SkipIfShort(t)
 	s := &site{t: t, directory: t.TempDir()}
-	var err error
-	s.Testbed, err = testbed.Start(testbed.Config{
-		Binary: os.Args[0], Directory: s.directory, SiteCount: 1, GatewayCount: 2, TLS: true, DefersTarget: true,
+	s.Testbed = testsite.Start(t, testbed.Config{
+		Directory: s.directory, GatewayCount: 2, TLS: true, DefersTarget: true,
 		Groups: []string{groupName}, Settings: plan.Settings{BakeTime: new(time.Millisecond)},
-	}, func(err error) { t.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(t, err)
-	t.Cleanup(func() { s.Close() })
+	})
 
 	planned := s.Plan.Sites[0]
 	source := client.Cluster{Protocol: "v1", Endpoints: planned.Source.Endpoints, Name: planned.Source.Name}
-	alias := client.Cluster{Protocol: "v1", Endpoints: []string{strings.Replace(source.Endpoints[0], "127.0.0.1", aliasHost, 1)}}
+	alias := client.Cluster{
+		Protocol: "v1", Endpoints: []string{strings.Replace(source.Endpoints[0], "127.0.0.1", aliasHost, 1)},
+	}
 	s.startApplication("direct", client.Config{Clusters: []client.Cluster{source}, Direct: true})
 	s.startApplication("alias", client.Config{Clusters: []client.Cluster{alias}, Direct: true, Dial: dialAlias})
 	s.startApplication("source", client.Config{Clusters: []client.Cluster{source}})
@@ -110,7 +109,7 @@ func (s *site) requireGatewayPool(address, group string) {
 	poller.Go(func() { gateway.Run(s.t.Context()) })
 	hasGroup := func(pool replication.GroupClients) bool { return pool.Group == group }
 	s.waitUntil(func(context.Context) error {
-		for _, status := range gateway.GetView().GetFresh() {
+		for _, status := range gateway.GetView().GetRecent() {
 			if slices.ContainsFunc(status.Groups, hasGroup) {
 				return nil
 			}
@@ -131,7 +130,8 @@ func (s *site) startApplication(name string, config client.Config) {
 	t.Cleanup(cancel)
 	startContext, cancelStart := context.WithTimeout(ctx, waitTimeout)
 	defer cancelStart()
-	credentials, err := client.LoadCredentials(certs.GetDirectory(s.getCertsRoot(), certs.GetDefaultClient(s.Plan.Sites[0].Name)))
+	credentials, err := client.LoadCredentials(certs.GetDirectory(s.getCertsRoot(),
+		certs.GetDefaultClient(s.Plan.Sites[0].Name)))
 	testsupport.RequireNoError(t, err)
 	config.Group, config.Credentials = groupName, credentials
 	a := &application{name: name, usesGateways: !config.Direct}
@@ -215,7 +215,8 @@ func (s *site) startNextTarget() {
 		addresses = append(addresses, address)
 	}
 	planned, planPath := &s.Plan.Sites[0], filepath.Join(s.directory, "next-plan.yaml")
-	planned.Source, planned.Target = planned.Target, plan.Cluster{Name: "third", Version: codec.V2, Endpoints: addresses[:3]}
+	planned.Source, planned.Target = planned.Target,
+		plan.Cluster{Name: "third", Version: codec.V2, Endpoints: addresses[:3]}
 	planned.Bridges = []plan.Bridge{{Name: "next-bridge", SourceRelay: addresses[6], TargetRelay: addresses[7]}}
 	testsupport.RequireNoError(s.t, errors.Join(s.Plan.Save(planPath), certs.IssuePlan(s.getCertsRoot(), s.Plan)))
 	peers := fmt.Sprintf("n0=%s,n1=%s,n2=%s", addresses[3], addresses[4], addresses[5])
@@ -230,9 +231,10 @@ func (s *site) startNextTarget() {
 
 func (s *site) startServer(name string, arguments ...string) {
 	arguments = slices.Concat([]string{"serve"}, arguments, []string{"--name", name})
-	child, err := testbed.StartChild(os.Args[0], arguments, filepath.Join(s.directory, name+".log"), func(output io.Reader) {
-		_, _ = io.Copy(io.Discard, output)
-	})
+	child, err := testbed.StartChild(os.Args[0], arguments, filepath.Join(s.directory, name+".log"),
+		func(output io.Reader) {
+			_, _ = io.Copy(io.Discard, output)
+		})
 	testsupport.RequireNoError(s.t, err)
 	s.t.Cleanup(child.Kill)
 }

@@ -104,19 +104,46 @@ func (s *simulation) checkExposedLeases(side protocol.Side) {
 	}
 }
 
+// checkLeaseTTLs requires that the new primary side keeps no lease for longer than its holder was told. It excuses a
+// lease that a late grant has created.
+func (s *simulation) checkLeaseTTLs(side protocol.Side) {
+	cluster := s.clusters[side]
+	response, _ := cluster.executeTxn(protocol.NewLeasesRequest())
+	anchors, _ := protocol.ParseLeases(response)
+	for _, anchor := range anchors {
+		switch lease := cluster.leases[anchor.ID]; {
+		case anchor.TTL == 0 || lease.ttl <= anchor.TTL:
+		case lease.isLate || lease.origin != nil && lease.origin.hasFailed:
+			s.stepCounts["TTL of a late grant"]++
+		default:
+			s.reportViolation("late expiry: lease %x has TTL %d on the %s, expected %d", anchor.ID, lease.ttl, side,
+				anchor.TTL)
+		}
+	}
+}
+
+// checkFreeze requires that side, which is being frozen, is neither the primary nor in the other cluster's link.
+func (s *simulation) checkFreeze(side protocol.Side) {
+	own, other := s.clusters[side].getState(side), s.clusters[side.GetOther()].getState(side.GetOther())
+	if own.Epoch.Link >= other.Epoch.Link {
+		s.reportViolation("wrong freeze: the %s is in link %d, and the other cluster in link %d", side, own.Epoch.Link,
+			other.Epoch.Link)
+	}
+}
+
 // isRevivedByClient reports whether a grant that failed for its client has created the lease since that client's last
 // call. Plain etcd renews such a lease too, as TestDelayedGrantRevivesLeaseOnPlainEtcd shows.
 func (s *simulation) isRevivedByClient(leaseID int64) bool {
 	return s.exposedGrants[leaseID] != nil && s.exposedGrants[leaseID].hasFailed
 }
 
-// grantLease applies a grant on side. origin is nil for a bridge's.
-func (s *simulation) grantLease(side protocol.Side, lease protocol.Lease, origin *grantCall) (protocol.Lease, error) {
+// grantLease applies a grant on side. cause has its origin and isLate.
+func (s *simulation) grantLease(side protocol.Side, lease protocol.Lease, cause modelLease) (protocol.Lease, error) {
 	cluster := s.clusters[side]
 	lease, err := cluster.grantLease(lease, s.now)
 	if err == nil {
 		granted := cluster.leases[lease.ID]
-		granted.origin = origin
+		granted.origin, granted.isLate = cause.origin, cause.isLate
 		cluster.leases[lease.ID] = granted
 		s.checkExposedLeases(side)
 	}
@@ -142,6 +169,9 @@ func (s *simulation) executeTxn(side protocol.Side, request *pb.TxnRequest) (*pb
 	revision := after.Revision
 	if after.Epoch != before.Epoch {
 		s.checkExposedLeases(side)
+	}
+	if after.IsPrimary() && !before.IsPrimary() {
+		s.checkLeaseTTLs(side)
 	}
 	if before.Epoch.RequiresAnchors() && !after.Epoch.RequiresAnchors() {
 		for _, deliver := range s.heldProposals {

@@ -87,10 +87,18 @@ func TestRetireFencesDelayedProposals(t *testing.T) {
 			s := startRealSite(t, test.memberCount)
 			s.seedTarget()
 			s.startBridge()
-			if s.waitForMirror(); test.primary == protocol.Source {
+			s.waitForMirror()
+			if test.primary == protocol.Source {
 				s.handOver()
 			}
 			cluster, endedLease := s.clusters[test.primary], protocol.Lease{ID: 1, TTL: 3600}
+			_, err := s.gateway.Grant(t.Context(), endedLease)
+			testsupport.RequireNoError(t, err)
+			testsupport.RequireNoError(t, s.gateway.Revoke(t.Context(), endedLease.ID))
+			s.waitForMirror()
+			// This stands for the expiry of the standby's copy.
+			_, err = cluster.direct.Revoke(t.Context(), clientv3.LeaseID(endedLease.ID))
+			testsupport.RequireNoError(t, err)
 			deliverGrant := s.captureProposal(test.primary, func(transport etcd.Transport, term uint64) error {
 				replay := protocol.Replay{Grants: []protocol.Lease{endedLease}, Transaction: newTxn()}
 				return transport.Send(t.Context(), term, []protocol.Replay{replay})
@@ -99,7 +107,8 @@ func TestRetireFencesDelayedProposals(t *testing.T) {
 				return transport.Revoke(t.Context(), term, []int64{endedLease.ID})
 			})
 			s.handOver()
-			if deliverGrant(); !cluster.hasLease(endedLease.ID) {
+			deliverGrant()
+			if !cluster.hasLease(endedLease.ID) {
 				t.Fatal("the proposal had no effect in its own term")
 			}
 			directLease, err := cluster.direct.Grant(t.Context(), 3600)
@@ -112,16 +121,19 @@ func TestRetireFencesDelayedProposals(t *testing.T) {
 			s.runTransition(replication.Retire, test.primary, replication.ModeStandalone)
 			failureCount, longestWrite := clients.takeFigures()
 			stopLoad()
-			if t.Logf("the longest write took %v", longestWrite); failureCount > 0 {
+			t.Logf("the longest write took %v", longestWrite)
+			if failureCount > 0 {
 				t.Errorf("%d writes failed during the retire", failureCount)
 			}
 
-			if deliverGrant(); cluster.hasLease(endedLease.ID) {
+			deliverGrant()
+			if cluster.hasLease(endedLease.ID) {
 				t.Error("the ended lease exists after the retire")
 			}
 			_, err = s.gateway.Grant(t.Context(), endedLease)
 			testsupport.RequireNoError(t, err)
-			if deliverRevocation(); !cluster.hasLease(endedLease.ID) {
+			deliverRevocation()
+			if !cluster.hasLease(endedLease.ID) {
 				t.Error("a delayed revocation has ended a later lease with its id")
 			}
 			if !cluster.hasLease(int64(directLease.ID)) {

@@ -111,7 +111,8 @@ func (s *simulation) runHolder(key string, leaseID int64) {
 	delete(s.exposedGrants, leaseID)
 	lease, err := gateway.Grant(context.WithValue(ctx, grantCallKey{}, origin), requested)
 	s.recordCall("grant", start, err)
-	if origin.hasFailed = err != nil; origin.hasFailed {
+	origin.hasFailed = err != nil
+	if origin.hasFailed {
 		return
 	}
 	held := &hold{key: key, deadline: start + time.Duration(lease.TTL)*time.Second}
@@ -168,4 +169,27 @@ func (s *simulation) renewEndedLeases() {
 			s.reportViolation("two holders: lease %x has ended, and was renewed for %d s", leaseIDs[index], ttls[index])
 		}
 	}
+}
+
+// runDirectHolder bypasses the gateways. It keeps a lease without keys on one cluster until the next cleanup there.
+func (s *simulation) runDirectHolder() {
+	s.sleep(s.drawDuration(2 * time.Second))
+	side := s.getPrimary()
+	cluster := s.clusters[side].model
+	isHeld := func() bool {
+		return s.ctx.Err() == nil && s.clusters[side].model == cluster && cluster.getState(side).Epoch.RequiresAnchors()
+	}
+	requested := protocol.Lease{ID: s.random.Int64N(1 << 62), TTL: []int64{minTTL, longTTL}[s.random.IntN(2)]}
+	if !isHeld() {
+		return
+	}
+	if _, err := cluster.grantLease(requested, s.now); err != nil {
+		return
+	}
+	for ; isHeld(); s.sleep(tickInterval) {
+		if cluster.renewLease(requested.ID, s.now) == 0 {
+			s.reportViolation("lost lease: %x of a client that bypasses the gateways", requested.ID)
+		}
+	}
+	_ = cluster.revokeLease(requested.ID)
 }

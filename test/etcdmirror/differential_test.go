@@ -113,7 +113,8 @@ func compareWithModel(t *testing.T, client *etcd.Client, shortestTTL int64) {
 
 	// A lease has a minimum TTL, and its expiry is one revision in key order.
 	lease, err := client.Grant(ctx, protocol.Lease{ID: 9, TTL: 1})
-	if expected, _ := reference.grantLease(protocol.Lease{ID: 9, TTL: shortestTTL}, 0); err != nil || lease != expected {
+	if expected, _ := reference.grantLease(protocol.Lease{ID: 9, TTL: shortestTTL}, 0); err != nil ||
+		lease != expected {
 		t.Fatalf("etcd granted %v with error %v, the model %v", lease, err, expected)
 	}
 	request := newTxn(newPut("d", "", lease.ID), newPut("c", "", lease.ID))

@@ -60,7 +60,7 @@ func TestInspectionRefusesWhatCannotBeCarried(t *testing.T) {
 	target.start("--quota-backend-bytes", "2000000", "--max-request-bytes", "1000000", "--auto-compaction-retention",
 		"1h")
 	testsupport.WaitUntil(t, waitTimeout, "the adapter reaches the target",
-		func() bool { return adapter.GetView(protocol.Target).Nodes[0].IsFresh() })
+		func() bool { return adapter.GetView(protocol.Target).Nodes[0].IsRecent() })
 	requireFailures(t, adapter, "alarms", "automatic compaction", "quota", "request limit", "reserved keys",
 		"transaction limit")
 
@@ -88,7 +88,7 @@ func TestMembersFromDifferentSnapshotsAreRefused(t *testing.T) {
 	adapter := s.startAdapter()
 	requireFailures(t, adapter, "members")
 	testsupport.WaitUntil(t, waitTimeout, "the adapter reaches the target",
-		func() bool { return len(adapter.GetView(protocol.Target).GetFresh()) == 2 })
+		func() bool { return len(adapter.GetView(protocol.Target).GetRecent()) == 2 })
 	if status := adapter.GetView(protocol.Target).Nodes[0].Status; status.Staged.Complete {
 		t.Errorf("the member of the replaced snapshot counts as restored: %+v", status)
 	}
@@ -142,7 +142,9 @@ func TestScanFindsADifferentKey(t *testing.T) {
 
 // A follower of etcd 3.4 would panic at a proposal that is meant for its leader.
 func TestPeersInAnotherOrderAreRefused(t *testing.T) {
-	s := &realSite{tb: t, clusters: [2]*realCluster{newRealCluster(t, *sourceBinary, 2), newRealCluster(t, *targetBinary, 1)}}
+	s := &realSite{
+		tb: t, clusters: [2]*realCluster{newRealCluster(t, *sourceBinary, 2), newRealCluster(t, *targetBinary, 1)},
+	}
 	s.clusters[protocol.Source].start()
 	site := s.describe()
 	slices.Reverse(site.Source.Peers)

@@ -276,9 +276,13 @@ func TestWatchOnTheTargetRefusesTheRevisionOfARestoredCompaction(t *testing.T) {
 	s.handOver()
 	_, err = s.gateway.ReadRevision(t.Context())
 	testsupport.RequireNoError(t, err)
-	for after, expected := range map[int64]error{compaction - 1: rpctypes.ErrGRPCCompacted, compaction: context.Canceled} {
+	for after, expected := range map[int64]error{
+		compaction - 1: rpctypes.ErrGRPCCompacted, compaction: context.Canceled,
+	} {
 		ctx, cancel := context.WithCancel(t.Context())
-		if err := s.gateway.Watch(ctx, after, false, func([]protocol.Revision) { cancel() }); !errors.Is(err, expected) {
+		if err := s.gateway.Watch(ctx, after, false, func([]protocol.Revision) {
+			cancel()
+		}); !errors.Is(err, expected) {
 			t.Errorf("after revision %d, Watch returned %v, expected %v", after, err, expected)
 		}
 		cancel()

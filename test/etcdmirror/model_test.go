@@ -36,6 +36,8 @@ type modelLease struct {
 	deadline time.Duration
 	// origin is the client's call that has sent the grant, or nil.
 	origin *grantCall
+	// isLate is true if a bridge's grant has created the lease although its replay could not apply.
+	isLate bool
 }
 
 // model is an etcd cluster as one linearizable store. It omits the checks of a request's shape, as a proposal does.
@@ -44,6 +46,8 @@ type model struct {
 	history    []modelRevision
 	compaction int64
 	leases     map[int64]modelLease
+	// isFrozen stands for the CORRUPT alarm.
+	isFrozen bool
 }
 
 func newModel() *model {
@@ -108,6 +112,9 @@ func (t *transaction) getHeader() *pb.ResponseHeader {
 }
 
 func (m *model) executeTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if m.isFrozen && !protocol.IsReadOnly(request) {
+		return nil, rpctypes.ErrGRPCCorrupt
+	}
 	t := m.beginTransaction()
 	response, err := t.executeBranch(request)
 	if err != nil {
@@ -221,6 +228,9 @@ func (t *transaction) deleteRange(key, end []byte) int64 {
 }
 
 func (m *model) grantLease(lease protocol.Lease, now time.Duration) (protocol.Lease, error) {
+	if m.isFrozen {
+		return protocol.Lease{}, rpctypes.ErrGRPCCorrupt
+	}
 	if _, found := m.leases[lease.ID]; found {
 		return protocol.Lease{}, rpctypes.ErrGRPCLeaseExist
 	}
@@ -253,6 +263,9 @@ func (m *model) listLeaseKeys(leaseID int64) (keys [][]byte) {
 }
 
 func (m *model) revokeLease(leaseID int64) error {
+	if m.isFrozen {
+		return rpctypes.ErrGRPCCorrupt
+	}
 	if _, found := m.leases[leaseID]; !found {
 		return rpctypes.ErrGRPCLeaseNotFound
 	}
@@ -282,6 +295,8 @@ func (m *model) restartLeases(start time.Duration) {
 
 func (m *model) compactHistory(revision int64) error {
 	switch {
+	case m.isFrozen:
+		return rpctypes.ErrGRPCCorrupt
 	case revision <= m.compaction:
 		return rpctypes.ErrGRPCCompacted
 	case revision > m.getRevision():

@@ -125,12 +125,12 @@ func (c connection) Grant(ctx context.Context, lease protocol.Lease) (protocol.L
 	if origin.hasUnknownOutcome && ctx.Err() == nil {
 		c.reportViolation("repeated grant: a copy of lease %x is in flight, and its client will see no error", lease.ID)
 	}
-	isChosen := lease.ID != 0
+	isChosen := lease.ID != 0 && !protocol.IsTagged(lease.ID)
 	granted, err := call(ctx, c, nil, func(*model) (protocol.Lease, error) {
-		if !isChosen {
+		if lease.ID == 0 {
 			lease.ID = c.random.Int64()
 		}
-		return c.grantLease(c.side, lease, origin)
+		return c.grantLease(c.side, lease, modelLease{origin: origin})
 	})
 	origin.hasUnknownOutcome = isChosen && errors.Is(err, rpctypes.ErrGRPCTimeout)
 	return granted, err
@@ -173,6 +173,28 @@ func (c connection) Compact(ctx context.Context, revision int64) error {
 	return err
 }
 
+// Freeze reads the cluster and raises the alarm on one connection, which a restore closes.
+func (c connection) Freeze(ctx context.Context, standby protocol.State) error {
+	connected, err := call(ctx, c, nil, func(cluster *model) (*model, error) {
+		if cluster.getState(c.side).Epoch.Link != standby.Epoch.Link {
+			return nil, protocol.ErrRefused
+		}
+		return cluster, nil
+	})
+	if err != nil {
+		return err
+	}
+	_, err = call(ctx, c, nil, func(cluster *model) (any, error) {
+		if cluster != connected {
+			return nil, rpctypes.ErrGRPCTimeout
+		}
+		c.checkFreeze(c.side)
+		cluster.isFrozen = true
+		return nil, nil
+	})
+	return err
+}
+
 // proposal is an etcd.Transport.
 type proposal struct{ connection }
 
@@ -191,7 +213,8 @@ func (p proposal) propose(ctx context.Context, term uint64, entryCount int, appl
 				return true
 			})
 		}
-		if p.transmit(deliver); p.hasFaults && p.drawChance(0.05) {
+		p.transmit(deliver)
+		if p.hasFaults && p.drawChance(0.05) {
 			p.heldProposals = append(p.heldProposals, deliver)
 		}
 		if p.drawChance(10 * p.lossRate) {
@@ -203,8 +226,10 @@ func (p proposal) propose(ctx context.Context, term uint64, entryCount int, appl
 
 func (p proposal) Send(ctx context.Context, term uint64, batch []protocol.Replay) error {
 	return p.propose(ctx, term, len(batch), func(index int) {
+		cluster := p.clusters[p.side]
+		isLate := len(batch[index].Grants) > 0 && slices.ContainsFunc(batch[index].Transaction.Compare, cluster.isFalse)
 		for _, lease := range batch[index].Grants {
-			_, _ = p.grantLease(p.side, lease, nil)
+			_, _ = p.grantLease(p.side, lease, modelLease{isLate: isLate})
 		}
 		_, _ = p.executeTxn(p.side, batch[index].Transaction)
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -31,6 +32,7 @@ func (s *simulation) runStep(step core.Step, timeout time.Duration) bool {
 	for deadline := s.now + timeout; s.now < deadline && s.ctx.Err() == nil; s.sleep(tickInterval) {
 		if progress, _ := s.log.Sites[siteName].FindProgress(id); progress.Outcome != core.OutcomeRunning {
 			s.logf("%v: %s %s: %s", s.now, step, progress.Outcome, progress.Message)
+			s.lastMessage = progress.Message
 			return progress.Outcome == core.OutcomeDone
 		}
 	}
@@ -56,12 +58,15 @@ func (s *simulation) followInstruction() {
 	if s.isInjecting && s.drawChance(0.2) {
 		operator.cutUntil[s.getPrimary().GetOther()] = start + time.Second // The standby has been stopped early.
 	}
+	if standby := s.getPrimary().GetOther(); s.isInjecting && s.drawChance(0.2) {
+		s.schedule(s.drawDuration(300*time.Millisecond), func() { s.injectStrayWrite(standby) })
+	}
+	if s.isInjecting && s.drawChance(0.1) {
+		s.startTask(s.runPausedSnapshot)
+	}
 	isDestroyed := [2]bool{s.clusters[0].isDestroyed, s.clusters[1].isDestroyed}
 	saved, err := (&etcd.Director{Site: operator.getSite()}).PublishSnapshot(s.ctx, isDestroyed,
 		func(primary protocol.Side) (int64, error) {
-			if !isDestroyed[primary.GetOther()] {
-				s.checkErasure(primary.GetOther(), start)
-			}
 			s.sleep(s.drawDuration(100 * time.Millisecond))
 			snapshot = s.clusters[primary].takeSnapshot()
 			return snapshot.getRevision(), nil
@@ -76,6 +81,9 @@ func (s *simulation) followInstruction() {
 	primary := s.clusters[saved.Standby.GetOther()].getState(saved.Standby.GetOther())
 	if primary.Epoch.Seed == saved.Seed && primary.Epoch.Mode == protocol.ModeSeeding {
 		s.logf("%v: restored %+v", s.now, saved)
+		if !isDestroyed[saved.Standby] {
+			s.checkErasure(saved.Standby)
+		}
 		snapshot.restartLeases(s.now)
 		s.clusters[saved.Standby] = simulatedCluster{model: snapshot, term: s.clusters[saved.Standby].term}
 		s.stepCounts["restore"]++
@@ -89,30 +97,38 @@ func (s *simulation) followInstruction() {
 	}
 }
 
+// runPausedSnapshot is a second snapshot command, which is paused at a random point and saves no file.
+func (s *simulation) runPausedSnapshot() {
+	operator := &process{simulation: s}
+	s.schedule(s.drawDuration(4*s.latency), func() { operator.pausedUntil = s.now + s.drawDuration(3*time.Second) })
+	_, _ = (&etcd.Director{Site: operator.getSite()}).PublishSnapshot(s.ctx, [2]bool{true, true},
+		func(protocol.Side) (int64, error) { return 0, context.Canceled })
+}
+
 // strayWrite is one that has bypassed the gateways.
 type strayWrite struct {
 	value    string
 	revision int64
-	time     time.Duration
 }
 
 func (s *simulation) injectStrayWrite(side protocol.Side) {
 	if cluster := &s.clusters[side]; !cluster.isDestroyed && !cluster.getState(side).IsPrimary() &&
 		cluster.getState(side).Epoch.Number != 0 {
 		value := s.newValue()
-		_, _ = s.executeTxn(side, newTxn(newPut("stray", value, 0)))
-		cluster.strays = append(cluster.strays, strayWrite{value, cluster.getRevision(), s.now})
+		if _, err := s.executeTxn(side, newTxn(newPut("stray", value, 0))); err == nil {
+			cluster.strays = append(cluster.strays, strayWrite{value, cluster.getRevision()})
+		}
 	}
 }
 
-// checkErasure requires that the standby, whose restore has been allowed, holds no stray write from before start that
-// the primary lacks and the operator has not discarded.
-func (s *simulation) checkErasure(standby protocol.Side, start time.Duration) {
+// checkErasure requires that the standby, which the operator erases as instructed, holds no stray write that the
+// primary lacks and the operator has not discarded.
+func (s *simulation) checkErasure(standby protocol.Side) {
 	history := s.clusters[standby.GetOther()].history
 	for _, stray := range s.clusters[standby].strays {
 		isKept := stray.revision < int64(len(history)) && slices.ContainsFunc(history[stray.revision].events,
 			func(event *mvccpb.Event) bool { return string(event.Kv.Value) == stray.value })
-		if stray.time < start && stray.revision > s.clusters[standby].discardedRevision && !isKept {
+		if stray.revision > s.clusters[standby].discardedRevision && !isKept {
 			s.reportViolation("silent erasure: the %s has the stray write %s at revision %d", standby, stray.value,
 				stray.revision)
 		}
@@ -168,6 +184,8 @@ func (s *simulation) cutProcesses(processes []*process, side protocol.Side, end 
 func (s *simulation) aimFault(transition replication.Transition, previousLog core.State) {
 	isHandover := transition.Kind == replication.Promote || transition.Kind == replication.Rollback
 	switch choice, primary := s.random.IntN(10), s.getPrimary(); {
+	case s.hasFaults && choice < 3 && transition.Kind == replication.Retire && primary == protocol.Target:
+		s.schedule(s.drawDuration(200*time.Millisecond), func() { s.injectStrayWrite(protocol.Source) })
 	case !s.isInjecting:
 	case choice >= 8 && (transition.Kind == replication.ForcedRollback || transition.Kind == replication.Detach):
 		s.leader.onWrite = func(deliver func()) { s.loseDecision(transition, previousLog, deliver) }
@@ -200,16 +218,17 @@ func (s *simulation) loseDecision(lost replication.Transition, previousLog core.
 		s.schedule(s.drawDuration(500*time.Millisecond), deliver)
 	}
 	s.startTask(func() {
-		for s.isInjecting && s.isAdopting() && s.ctx.Err() == nil {
+		for s.isInjecting && s.isReconciling() && s.ctx.Err() == nil {
 			s.sleep(tickInterval)
 		}
-		if s.abandonCluster(abandoned, false); !isEarly {
+		s.abandonCluster(abandoned, false)
+		if !isEarly {
 			s.schedule(s.drawDuration(100*time.Millisecond), deliver)
 		}
 	})
 }
 
-// restartOrchestrator ends every leader, and leaves the log unproven.
+// restartOrchestrator ends every leader, and leaves the log unverified.
 func (s *simulation) restartOrchestrator() {
 	for _, l := range s.leaders {
 		l.stop()
@@ -222,7 +241,14 @@ func (s *simulation) restartOrchestrator() {
 // The orchestrator then decides nothing else.
 func (s *simulation) abandonCluster(side protocol.Side, shouldDestroy bool) {
 	kind := []replication.TransitionKind{replication.Detach, replication.ForcedRollback}[side]
-	if s.decideRecovery(kind) && shouldDestroy {
+	// A leader that meets a higher orchestrator generation needs both clusters to continue.
+	isRaising := s.isReconciling()
+	if !s.decideRecovery(kind) {
+		return
+	}
+	if isRaising {
+		s.stepCounts["recovery during a generation raise"]++
+	} else if shouldDestroy {
 		s.clusters[side].isDestroyed = true
 		s.stepCounts["destruction"]++
 		if s.drawChance(0.1) {
@@ -325,6 +351,13 @@ func (s *simulation) finishMigration() {
 
 func (s *simulation) checkRetiredSite() {
 	target := s.clusters[protocol.Target]
+	switch isErasable := strings.Contains(s.lastMessage, "refuses writes"); {
+	case isErasable:
+		s.injectStrayWrite(protocol.Source)
+		s.checkErasure(protocol.Source)
+	case len(s.clusters[protocol.Source].strays) == 0 && !s.hasFaults:
+		s.reportViolation("disruption without a fault: %s", s.lastMessage)
+	}
 	s.sleep(time.Second)
 	if pairs := target.history[target.getRevision()].pairs; len(pairs)-len(listClientPairs(pairs)) != 1 {
 		s.reportViolation("no progress: the retire has left %d reserved keys, expected the epoch",

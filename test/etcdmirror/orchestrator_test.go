@@ -114,7 +114,8 @@ func (l *leader) getObservation() (observation core.Observation) {
 		status, cluster := l.monitor.DescribeCluster(side), l.clusters[side]
 		etcd.AddGatewayReports(&status, side, gateways)
 		view := core.NodeView{Status: &status, Age: l.now - l.contactTimes[side]}
-		if status.Node = "member"; l.now >= cluster.leaderlessUntil {
+		status.Node = "member"
+		if l.now >= cluster.leaderlessUntil {
 			status.Leader, status.IsLeader, status.Serving = status.Node, true, true
 		} else if !cluster.isDestroyed && l.now >= l.cutUntil[side] {
 			view.Age = 0
@@ -143,7 +144,7 @@ func (l *leader) runTick(ctx context.Context) {
 	}
 	for _, command := range output.Commands {
 		if command.Execute != nil {
-			l.highestBallot = max(l.highestBallot, command.Execute.Ballot)
+			l.highestGeneration = max(l.highestGeneration, command.Execute.Generation)
 		}
 		l.startTask(func() { l.runCommand(ctx, command) })
 	}
@@ -155,9 +156,12 @@ func (l *leader) runCommand(ctx context.Context, command core.Command) {
 	switch execute := etcd.GetEffect(cmp.Or(command.Execute, &replication.Command{})); {
 	case command.Execute == nil:
 		result.Scan = &replication.ScanResult{BucketHashes: make([]uint64, replication.ScanBucketCount)}
+	case command.Execute.Freeze != 0:
+		result.Err = l.monitor.FreezeSource(ctx, command.Execute.Freeze)
 	case execute == nil:
 		ctx := l.withTimeout(ctx, time.Second)
-		if result.Err = l.director.AcceptBallot(ctx, side, command.Execute.Ballot); result.Err == nil {
+		result.Err = l.director.AcceptGeneration(ctx, side, command.Execute.Generation)
+		if result.Err == nil {
 			result.Err = l.monitor.Refresh(ctx, side)
 		}
 		if result.Err == nil {
@@ -173,7 +177,8 @@ func (l *leader) runCommand(ctx context.Context, command core.Command) {
 		defer cancel()
 		started := &job{execute, cancel}
 		l.jobs[side] = started
-		if result.Err = l.director.Execute(jobContext, side, execute); result.Err != nil {
+		result.Err = l.director.Execute(jobContext, side, execute)
+		if result.Err != nil {
 			l.logf("%v: command on the %s: %v", l.now, side, result.Err)
 		}
 		if l.jobs[side] == started {
@@ -183,11 +188,11 @@ func (l *leader) runCommand(ctx context.Context, command core.Command) {
 	l.results = append(l.results, result)
 }
 
-// isAdopting reports whether a leader, even a deposed one, is raising the ballot. No recovery is decided meanwhile.
-func (s *simulation) isAdopting() bool {
+// isReconciling reports whether a leader, even a deposed one, is raising the orchestrator generation.
+func (s *simulation) isReconciling() bool {
 	isOutdated := func(state core.State) bool {
 		record := state.Sites[siteName].Record
-		return record.IsUnproven || record.Ballot < s.highestBallot
+		return record.IsUnverified || record.Generation < s.highestGeneration
 	}
 	return isOutdated(s.log) ||
 		slices.ContainsFunc(s.leaders, func(l *leader) bool { return l.ctx.Err() == nil && isOutdated(l.state) })
@@ -202,7 +207,7 @@ func (s *simulation) decideRecovery(kind replication.TransitionKind) bool {
 		Epoch: decided.To.Epoch + 1, Primary: clusterNames[protocol.Target], Mode: replication.ModeAsync}}
 	source := s.clusters[protocol.Source]
 	switch {
-	case s.isAdopting() || decided.To.Mode != replication.ModeSync:
+	case record.IsUnverified || decided.To.Mode != replication.ModeSync:
 		return false
 	case kind == replication.ForcedRollback:
 		if source.isDestroyed || source.getState(protocol.Source).Epoch.GetDecidedEpoch() < next.From {

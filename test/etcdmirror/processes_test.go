@@ -46,6 +46,8 @@ type realCluster struct {
 	binary, directory string
 	hosts, addresses  []string
 	children          []*testbed.Child
+	// nodeFlags are for the nodes of a v2 cluster.
+	nodeFlags []string
 	// direct bypasses the code under test.
 	direct *clientv3.Client
 }
@@ -276,7 +278,8 @@ func (s *realSite) openSeed() *replication.SeedCommand {
 
 func (s *realSite) saveSnapshot() (path string, revision int64) {
 	path = filepath.Join(s.tb.TempDir(), "snapshot.db")
-	saved, err := s.connect().SaveSnapshot(s.tb.Context(), path, clusterNames[protocol.Target])
+	saved, err := s.connect().SaveSnapshot(s.tb.Context(), path,
+		etcd.SnapshotOptions{Destroyed: clusterNames[protocol.Target], AcceptsOlderStandby: true})
 	testsupport.RequireNoError(s.tb, err)
 	return path, int64(saved.Revision)
 }

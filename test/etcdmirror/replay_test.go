@@ -126,7 +126,8 @@ func TestMirrorProposesOnlyInAConfirmedTerm(t *testing.T) {
 		state.Term = terms[0]
 		testsupport.RequireNoError(t, mirror.Observe(state, 0))
 		if mirror.GetTerm() != terms[1] {
-			t.Errorf("after a state of term %d the mirror has term %d, expected %d", terms[0], mirror.GetTerm(), terms[1])
+			t.Errorf("after a state of term %d the mirror has term %d, expected %d", terms[0], mirror.GetTerm(),
+				terms[1])
 		}
 	}
 }

@@ -15,14 +15,18 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 var (
 	onlySeed  = flag.Uint64("seed", 0, "run only this seed, and print its steps")
 	seedCount = flag.Uint64("seeds", 2*seedBlockSize, "number of seeds")
 	// A mutation test needs one kind of violation, and an earlier seed may show another.
-	violationPattern = flag.String("violation", "", "report only the violations that match this regular expression")
+	violationPattern = flag.String("violation", "", "skip a few violations that do not match this regular expression")
 )
+
+// maxSkippedSeedCount makes a mutation's violation one of its usual effects, and not that of any one seed.
+const maxSkippedSeedCount = 9
 
 // Faults and random steps last for minFaultDuration, and then until maxFaultDuration or until the seed has had
 // minForcedRollbackCount. Every eighth seed has no fault.
@@ -37,7 +41,8 @@ const (
 const seedBlockSize = 360
 
 // minStepRates holds the lowest mean counts for a seed. They keep a change from making the recoveries rare.
-var minStepRates = map[string]float64{"forced rollback": 2.1, "destruction": 0.6, "lost decision": 0.1}
+var minStepRates = map[string]float64{"forced rollback": 2.1, "destruction": 0.6, "lost decision": 0.1,
+	"recovery during a generation raise": 0.05}
 
 type simulatedCluster struct {
 	*model
@@ -65,8 +70,8 @@ type simulation struct {
 	// leader is the last of leaders.
 	leader  *leader
 	leaders []*leader
-	// highestBallot is that of any command so far.
-	highestBallot replication.Ballot
+	// highestGeneration is that of any command so far.
+	highestGeneration replication.Generation
 	// processes holds the gateways, the bridges and the orchestrator, in that order.
 	processes []*process
 	gateways  [3]gatewayInstance
@@ -82,6 +87,8 @@ type simulation struct {
 	heldProposals []func()
 
 	valueCount, submissionCount int
+	// lastMessage is that of the last step that has ended.
+	lastMessage string
 	// stepCounts counts the decided transitions, the restores and the destroyed clusters.
 	stepCounts map[string]int
 }
@@ -113,7 +120,7 @@ var sides = []protocol.Side{protocol.Source, protocol.Target}
 func (s *simulation) startServers() {
 	for index := range s.gateways {
 		s.addProcess(func(ctx context.Context, p *process) {
-			gateway := &etcd.Gateway{Site: p.getSite()}
+			gateway := &etcd.Gateway{Site: p.getSite(), LeaseSerial: s.random.Uint64()}
 			s.gateways[index] = gatewayInstance{gateway, ctx}
 			for _, side := range sides {
 				s.startTask(func() { gateway.PollEpoch(ctx, side) })
@@ -148,6 +155,9 @@ func (s *simulation) startClients() {
 	}
 	if s.hasFaults && s.drawChance(0.1) {
 		s.startLoop(s.ctx, s.renewEndedLeases)
+	}
+	if s.hasFaults {
+		s.startLoop(s.ctx, s.runDirectHolder)
 	}
 	for index := range 8 {
 		leaseID := int64(0)
@@ -184,7 +194,7 @@ func runSeed(seed uint64, logf func(string, ...any)) *simulation {
 }
 
 func TestSimulation(t *testing.T) {
-	first, last, logf := uint64(1), *seedCount, func(string, ...any) {}
+	first, last, logf := uint64(1), testsupport.GetSeedCount(*seedCount), func(string, ...any) {}
 	if *onlySeed != 0 {
 		first, last, logf = *onlySeed, *onlySeed, t.Logf
 	}
@@ -192,7 +202,7 @@ func TestSimulation(t *testing.T) {
 	defaultPercent := debug.SetGCPercent(1000)
 	t.Cleanup(func() { debug.SetGCPercent(defaultPercent) })
 	stepCounts, longestCall := map[string]int{}, time.Duration(0)
-	isReported := regexp.MustCompile(*violationPattern).MatchString
+	isExpected, skippedCount := regexp.MustCompile(*violationPattern).MatchString, 0
 	// Seeds are judged in order, so every run reports the same one.
 	const batchSize = 12
 	for ; first <= last; first += batchSize {
@@ -203,7 +213,10 @@ func TestSimulation(t *testing.T) {
 		}
 		group.Wait()
 		for index, s := range batch {
-			if seed := first + uint64(index); s.violation != "" && isReported(s.violation) {
+			if s.violation != "" && !isExpected(s.violation) && skippedCount < maxSkippedSeedCount {
+				skippedCount++
+				t.Logf("skipped seed %d", first+uint64(index))
+			} else if seed := first + uint64(index); s.violation != "" {
 				t.Fatalf("seed %d: %s\nreplay: go test ./test/etcdmirror -v -run TestSimulation -seed %[1]d", seed,
 					s.violation)
 			}
@@ -213,7 +226,7 @@ func TestSimulation(t *testing.T) {
 			longestCall = max(longestCall, s.longestCall)
 		}
 	}
-	if *onlySeed == 0 && *seedCount >= 2*seedBlockSize {
+	if *onlySeed == 0 && last >= 2*seedBlockSize {
 		for name, minRate := range minStepRates {
 			if rate := float64(stepCounts[name]) / float64(*seedCount); rate < minRate {
 				t.Errorf("a seed has %.2f steps %q, expected at least %.2f", rate, name, minRate)

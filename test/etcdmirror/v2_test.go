@@ -28,6 +28,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state/lease"
+	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -70,13 +71,19 @@ func (c *realCluster) restartNodes(flags ...string) {
 // importSnapshot replaces the v2 cluster. c.direct reaches it through an ordinary gateway.
 func (c *realCluster) importSnapshot(path string) {
 	c.directory = c.tb.TempDir()
-	c.restartNodes()
-	endpoints, gateway := strings.Join(c.addresses, ","), c.hosts[0]+":2579"
-	command := exec.CommandContext(c.tb.Context(), v2Binary, "import", path, "--endpoints", endpoints, "--protocol", "v2")
+	c.restartNodes(c.nodeFlags...)
+	endpoints := strings.Join(c.addresses, ",")
+	command := exec.CommandContext(c.tb.Context(), v2Binary, "import", path, "--endpoints", endpoints, "--protocol",
+		"v2")
 	if output, err := command.CombinedOutput(); err != nil {
 		c.tb.Fatalf("%v: %v\n%s", command, err, output)
 	}
-	c.startServer("gateway", "gateway", "--listen", gateway, "--endpoints", endpoints)
+	c.connectThroughGateway()
+}
+
+func (c *realCluster) connectThroughGateway() {
+	gateway := c.hosts[0] + ":2579"
+	c.startServer("gateway", "gateway", "--listen", gateway, "--endpoints", strings.Join(c.addresses, ","))
 	direct, err := clientv3.New(clientv3.Config{Endpoints: []string{gateway}, Logger: zap.NewNop()})
 	testsupport.RequireNoError(c.tb, err)
 	c.tb.Cleanup(func() { direct.Close() })
@@ -161,13 +168,13 @@ func TestRestartOfV2PrimaryEndsTheLinkAndNoWatch(t *testing.T) {
 	s.clusters[protocol.Target].restartNodes()
 	testsupport.WaitUntil(t, waitTimeout, "the revision jumps",
 		func() bool { return waitForTarget(t, s.director.Site).Revision > head })
-	s.waitForLinkEnd(protocol.Target, protocol.ErrRevisionJump)
+	s.waitForLinkEnd(protocol.Target, protocol.ErrRevisionBump)
 	if revision := s.readState(protocol.Source).Revision; revision != head {
 		t.Errorf("the source is at revision %d, expected it to stay at %d", revision, head)
 	}
 	written, err := s.gateway.Txn(t.Context(), newTxn(newPut("after", "jump", 0)))
 	testsupport.RequireNoError(t, err)
-	testsupport.WaitUntil(t, waitTimeout, "the watch passes the jump",
+	testsupport.WaitUntil(t, waitTimeout, "the watch passes the revision bump",
 		func() bool { return lastEventRevision.Load() == written.Header.Revision })
 }
 
@@ -212,9 +219,40 @@ func TestDelayedBridgeChangesNoLeaseOnV2(t *testing.T) {
 	}
 	_, err = s.gateway.Grant(t.Context(), endedLease)
 	testsupport.RequireNoError(t, err)
-	testsupport.RequireNoError(t, transport.Revoke(t.Context(), s.readState(protocol.Target).Term, []int64{endedLease.ID}))
+	testsupport.RequireNoError(t,
+		transport.Revoke(t.Context(), s.readState(protocol.Target).Term, []int64{endedLease.ID}))
 	if !target.hasLease(endedLease.ID) {
 		t.Error("a delayed revocation has ended a later lease with its id")
+	}
+}
+
+func TestMirrorContinuesOnceAFullV2TargetHasSpace(t *testing.T) {
+	s := startV2Site(t, 1)
+	target := s.clusters[protocol.Target]
+	target.nodeFlags = []string{"--max-database-bytes", "1000000"}
+	s.seedV2Target(t)
+	// The target is full until a compaction removes the first value.
+	_, err := s.gateway.Txn(t.Context(), newTxn(newPut("large", strings.Repeat("x", 900_000), 0)))
+	testsupport.RequireNoError(t, err)
+	filled, err := s.gateway.Txn(t.Context(), newTxn(newPut("large", strings.Repeat("x", 200_000), 0)))
+	testsupport.RequireNoError(t, err)
+	var leases [3]protocol.Lease
+	for index := range leases {
+		leases[index], err = s.gateway.Grant(t.Context(), protocol.Lease{TTL: 600})
+		testsupport.RequireNoError(t, err)
+	}
+	s.startBridge()
+	testsupport.WaitUntil(t, waitTimeout, "the bridge reports the full target", func() bool {
+		return slices.ContainsFunc(s.takeBridgeErrors(),
+			func(err error) bool { return kv.ConvertError(err).Code == kv.CodeNoSpace })
+	})
+
+	testsupport.RequireNoError(t, s.gateway.Compact(t.Context(), filled.Header.Revision))
+	s.waitForMirror()
+	for _, lease := range leases {
+		if !target.hasLease(lease.ID) {
+			t.Errorf("the target lacks lease %x", lease.ID)
+		}
 	}
 }
 
@@ -278,7 +316,7 @@ func TestInspectionRefusesWhatV2CannotCarry(t *testing.T) {
 	target.restartNodes("--max-database-bytes", "1000000")
 	testsupport.WaitUntil(t, waitTimeout, "the adapter reaches the empty node and sees the put", func() bool {
 		own, other := adapter.GetView(protocol.Source).Nodes[0], adapter.GetView(protocol.Target).Nodes[0]
-		return own.IsFresh() && own.Status.DatabaseBytes > 1<<20 &&
+		return own.IsRecent() && own.Status.DatabaseBytes > 1<<20 &&
 			other.Err != nil && strings.Contains(other.Err.Error(), "no imported snapshot")
 	})
 	requireFailures(t, adapter, "quota", "request limit", "transaction limit")

@@ -74,7 +74,10 @@ func newDelete(prefix string) kv.Op {
 func newFailedCompare() *kv.TxnRequest {
 	key := getLargeKey(largePrefix, 0)
 	keys := kv.KeyRange{Key: []byte(key)}
-	return &kv.TxnRequest{If: []kv.Compare{{Keys: keys, Field: kv.FieldCreateRevision}}, Then: []kv.Op{newPut(key)}, Else: []kv.Op{newRange(keys)}}
+	return &kv.TxnRequest{
+		If: []kv.Compare{{Keys: keys, Field: kv.FieldCreateRevision}}, Then: []kv.Op{newPut(key)},
+		Else: []kv.Op{newRange(keys)},
+	}
 }
 
 // callRandomRoute calls use with a connection of either kind of client.
@@ -93,7 +96,8 @@ func (g *generator) callRandomRoute(use func(ctx context.Context, c caller) erro
 func expectLargeValues(ctx context.Context, c caller, txn *kv.TxnRequest, expectedCount int) error {
 	keyCount, valueBytes, err := c.runTxn(ctx, txn)
 	if err == nil && (keyCount != expectedCount || valueBytes != expectedCount*largeValueBytes) {
-		return fmt.Errorf("the reply has %d keys with %d bytes; expected %d large values", keyCount, valueBytes, expectedCount)
+		return fmt.Errorf("the reply has %d keys with %d bytes; expected %d large values", keyCount, valueBytes,
+			expectedCount)
 	}
 	return err
 }
@@ -133,13 +137,15 @@ func (g *generator) requestLargeReadReply() error {
 	if g.random.IntN(4) > 0 {
 		valueCount = 1 + g.random.IntN(maxReadReplyCount/3)
 	}
-	ranges := append(slices.Repeat([]kv.Op{newLargeRange(largeValueCount)}, valueCount/largeValueCount), newLargeRange(valueCount%largeValueCount))
+	ranges := append(slices.Repeat([]kv.Op{newLargeRange(largeValueCount)}, valueCount/largeValueCount),
+		newLargeRange(valueCount%largeValueCount))
 	return g.expectLargeValues(valueCount, ranges...)
 }
 
 func (g *generator) sendPutWithRanges() error {
 	const key = "refused"
-	if err := g.expectRefusal(append([]kv.Op{newPut(key)}, slices.Repeat([]kv.Op{newRange(kv.Prefix(""))}, kv.MaxTxnOps-1)...)...); err != nil {
+	if err := g.expectRefusal(append([]kv.Op{newPut(key)},
+		slices.Repeat([]kv.Op{newRange(kv.Prefix(""))}, kv.MaxTxnOps-1)...)...); err != nil {
 		return err
 	}
 	return g.expectLargeValues(0, newRange(kv.Prefix(key)))

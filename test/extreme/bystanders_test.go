@@ -26,7 +26,9 @@ func (s *site) startBystanders() (stopAndCheck func() error) {
 	stopped, stop := context.WithCancel(s.ctx)
 	var running sync.WaitGroup
 	s.t.Cleanup(running.Wait)
-	for name, runRound := range map[string]func(context.Context, string) error{"library": s.newLibraryBystander(), "stock": s.newStockBystander()} {
+	for name, runRound := range map[string]func(context.Context, string) error{
+		"library": s.newLibraryBystander(), "stock": s.newStockBystander(),
+	} {
 		running.Go(func() {
 			roundCount, longest := 0, time.Duration(0)
 			for ; wakeup.Sleep(stopped, bystanderInterval); roundCount++ {
@@ -37,7 +39,8 @@ func (s *site) startBystanders() (stopAndCheck func() error) {
 				}
 				cancel()
 				elapsed := time.Since(startedAt)
-				if longest = max(longest, elapsed); elapsed > time.Second {
+				longest = max(longest, elapsed)
+				if elapsed > time.Second {
 					s.logEvent("a round of the %s bystander took %.2fs", name, elapsed.Seconds())
 				}
 			}
@@ -95,8 +98,10 @@ func (s *site) newStockBystander() func(context.Context, string) error {
 		if err != nil {
 			return fmt.Errorf("put: %w", err)
 		}
-		if response := receiveEvents(watch); len(response.Events) != 1 || response.Events[0].Kv.ModRevision != put.Header.Revision {
-			return errors.Join(fmt.Errorf("the watch got %v; expected one event at revision %d", response.Events, put.Header.Revision), response.Err())
+		if response := receiveEvents(watch); len(response.Events) != 1 ||
+			response.Events[0].Kv.ModRevision != put.Header.Revision {
+			return errors.Join(fmt.Errorf("the watch got %v; expected one event at revision %d", response.Events,
+				put.Header.Revision), response.Err())
 		}
 		read, err := stock.Get(ctx, getLargeKey(largePrefix, 0))
 		if err == nil && (len(read.Kvs) != 1 || !bytes.Equal(read.Kvs[0].Value, largeValue)) {

@@ -65,7 +65,9 @@ func (l *largeLease) putKeys() error {
 		writers.Go(func() error {
 			txn := &kv.TxnRequest{}
 			for index := first; index < min(first+kv.MaxTxnOps, leaseKeyCount); index++ {
-				txn.Then = append(txn.Then, kv.Op{Put: &kv.PutRequest{Key: fmt.Appendf(nil, "%s%07d", l.prefix, index), Lease: l.lease.GetID()}})
+				txn.Then = append(txn.Then, kv.Op{
+					Put: &kv.PutRequest{Key: fmt.Appendf(nil, "%s%07d", l.prefix, index), Lease: l.lease.GetID()},
+				})
 			}
 			_, _, err := l.library.Txn(l.ctx, txn)
 			return err
@@ -75,7 +77,8 @@ func (l *largeLease) putKeys() error {
 	return writers.Wait()
 }
 
-// endLease checks that a library watch and a stock watch get every delete in one revision, beside watchers that never read.
+// endLease checks that a library watch and a stock watch get every delete in one revision, beside watchers that never
+// read.
 func (l *largeLease) endLease(expires bool) error {
 	ctx, cancel := context.WithTimeout(l.ctx, waitTimeout)
 	var stalledClients sync.WaitGroup
@@ -110,11 +113,15 @@ func (l *largeLease) endLease(expires bool) error {
 	}
 	events, err := watch.Next(ctx)
 	if err != nil || len(events) != leaseKeyCount || events[0].KV.ModRevision != events[len(events)-1].KV.ModRevision {
-		return fmt.Errorf("the library's watch of %s got %d events and error %v; expected %d in one revision", l.prefix, len(events), err, leaseKeyCount) //nolint:errorlint // err may be nil
+		//nolint:errorlint // err may be nil
+		return fmt.Errorf("the library's watch of %s got %d events and error %v; expected %d in one revision",
+			l.prefix, len(events), err, leaseKeyCount)
 	}
 	response := receiveEvents(stockWatch)
 	if len(response.Events) != leaseKeyCount || response.Events[0].Kv.ModRevision != int64(events[0].KV.ModRevision) {
-		return fmt.Errorf("the stock watch of %s got %d events and error %v; expected %d", l.prefix, len(response.Events), response.Err(), leaseKeyCount) //nolint:errorlint // as above
+		//nolint:errorlint // as above
+		return fmt.Errorf("the stock watch of %s got %d events and error %v; expected %d",
+			l.prefix, len(response.Events), response.Err(), leaseKeyCount)
 	}
 	l.logEvent("the lease of %s ended; expired: %t", l.prefix, expires)
 	return nil
@@ -159,9 +166,12 @@ func (s *site) compareClusters() error {
 					return err
 				}
 				defer connection.Close()
-				response, err := connection.Do(ctx, &kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.Prefix(""), Revision: revision}}, Monotonic: true})
+				response, err := connection.Do(ctx, &kv.Request{
+					Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.Prefix(""), Revision: revision}}, Monotonic: true,
+				})
 				if err == nil && !reflect.DeepEqual(response.Result.Range.KVs, expected) {
-					s.fail(fmt.Errorf("the %d keys of node %s differ from the primary's %d", len(response.Result.Range.KVs), address, len(expected)))
+					s.fail(fmt.Errorf("the %d keys of node %s differ from the primary's %d",
+						len(response.Result.Range.KVs), address, len(expected)))
 				}
 				return err
 			}); err != nil {

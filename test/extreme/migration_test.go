@@ -36,7 +36,8 @@ func TestExtremeRequestsDuringMigration(t *testing.T) {
 	}
 }
 
-// runMigration ends one large lease while the source is the primary, and one in sync mode. One is revoked and one expires.
+// runMigration ends one large lease while the source is the primary, and one in sync mode. One is revoked and one
+// expires.
 func (s *site) runMigration(random *rand.Rand, expiresInSyncMode bool) error {
 	s.requireSuccess(s.putLargeValues(largePrefix, largeValueCount))
 	checkBystanders := s.startBystanders()
@@ -75,11 +76,14 @@ func (s *site) runPhase(random *rand.Rand, name string, tasks ...func() error) {
 		taskStarts[index] = concurrentActionCount + random.IntN(len(actions)-concurrentActionCount)
 	}
 	for position, index := range random.Perm(len(actions)) {
-		g := &generator{site: s, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 0)), stalledClients: &stalledClients}
+		g := &generator{
+			site: s, ctx: ctx, random: rand.New(rand.NewPCG(random.Uint64(), 0)), stalledClients: &stalledClients,
+		}
 		actionGroup.Go(func() error {
 			actionStartedAt := time.Now()
 			err := actions[index].run(g)
-			s.logEvent("%s: %s through %s took %.1fs", name, actions[index].name, g.route, time.Since(actionStartedAt).Seconds())
+			s.logEvent("%s: %s through %s took %.1fs", name, actions[index].name, g.route,
+				time.Since(actionStartedAt).Seconds())
 			if err != nil {
 				s.fail(fmt.Errorf("%s: %s through %s: %w", name, actions[index].name, g.route, err))
 			}

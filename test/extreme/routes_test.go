@@ -44,7 +44,8 @@ func (s *site) getGatewayRoute(index int) route {
 // drawRoute returns a route that serves now. One to the standby includes a bridge's relay.
 func (g *generator) drawRoute(isStock bool) route {
 	// Every draw is made in every phase, so that a seed gives the same actions whatever the timing.
-	usesOther, nodeIndex, gatewayIndex := g.random.IntN(2) == 0, g.random.IntN(len(g.Source.Endpoints)), g.random.IntN(len(g.Bridges))
+	usesOther, nodeIndex, gatewayIndex := g.random.IntN(2) == 0, g.random.IntN(len(g.Source.Endpoints)),
+		g.random.IntN(len(g.Bridges))
 	// Until the seed is complete the target serves nothing, and from the move on the source drains its stock clients.
 	isSeeded := g.seedID != 0
 	switch {
@@ -74,7 +75,8 @@ func connectRoute(ctx context.Context, r route, dial network.DialFunc) (caller, 
 		stock, err := connectStock([]string{r.address}, dial)
 		return stockCaller{stock}, err
 	}
-	connection, err := wire.DialSession(ctx, r.format, r.address, kv.Hello{Client: kv.ClientID(rand.Uint64()), Group: groupName}, dial)
+	connection, err := wire.DialSession(ctx, r.format, r.address,
+		kv.Hello{Client: kv.ClientID(rand.Uint64()), Group: groupName}, dial)
 	return &libraryCaller{Connection: connection}, err
 }
 
@@ -92,7 +94,8 @@ type libraryCaller struct {
 	lastWatchID kv.WatchID
 }
 
-// runTxn is a new writer each time, as a short-lived client is. Like the library, it repeats the request while the node is unavailable.
+// runTxn is a new writer each time, as a short-lived client is. Like the library, it repeats the request while the node
+// is unavailable.
 func (c *libraryCaller) runTxn(ctx context.Context, txn *kv.TxnRequest) (keyCount, valueBytes int, err error) {
 	request := &kv.Request{Op: kv.Op{Txn: txn}}
 	if request.IsWrite() {
@@ -100,7 +103,9 @@ func (c *libraryCaller) runTxn(ctx context.Context, txn *kv.TxnRequest) (keyCoun
 		if err != nil {
 			return 0, 0, err
 		}
-		request.ID, request.OldestPending, request.Floor = kv.RequestID{Writer: kv.WriterID(rand.Uint64() | 1), Sequence: 1}, 1, current.Revision
+		request.ID, request.OldestPending, request.Floor = kv.RequestID{
+			Writer: kv.WriterID(rand.Uint64() | 1), Sequence: 1,
+		}, 1, current.Revision
 	}
 	response, err := c.doWithRetries(ctx, request)
 	if err != nil {
@@ -133,7 +138,9 @@ func (c *libraryCaller) startWatch(_ context.Context, keys kv.KeyRange, startRev
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.lastWatchID++
-	return c.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{{ID: c.lastWatchID, Keys: keys, StartRevision: startRevision}}})
+	return c.Send(&kv.SessionMessage{
+		Attach: []kv.WatchRequest{{ID: c.lastWatchID, Keys: keys, StartRevision: startRevision}},
+	})
 }
 
 func connectStock(endpoints []string, dial network.DialFunc) (*clientv3.Client, error) {
@@ -154,9 +161,11 @@ func convertOps(ops []kv.Op) (converted []clientv3.Op) {
 		case op.Put != nil:
 			converted = append(converted, clientv3.OpPut(string(op.Put.Key), string(op.Put.Value)))
 		case op.Range != nil:
-			converted = append(converted, clientv3.OpGet(string(op.Range.Keys.Key), clientv3.WithRange(string(op.Range.Keys.End))))
+			converted = append(converted,
+				clientv3.OpGet(string(op.Range.Keys.Key), clientv3.WithRange(string(op.Range.Keys.End))))
 		default:
-			converted = append(converted, clientv3.OpDelete(string(op.Delete.Keys.Key), clientv3.WithRange(string(op.Delete.Keys.End)), clientv3.WithPrevKV()))
+			converted = append(converted, clientv3.OpDelete(string(op.Delete.Keys.Key),
+				clientv3.WithRange(string(op.Delete.Keys.End)), clientv3.WithPrevKV()))
 		}
 	}
 	return converted
@@ -166,14 +175,17 @@ func convertOps(ops []kv.Op) (converted []clientv3.Op) {
 func (c stockCaller) runTxn(ctx context.Context, txn *kv.TxnRequest) (keyCount, valueBytes int, err error) {
 	var compares []clientv3.Cmp
 	for _, compare := range txn.If {
-		compares = append(compares, clientv3.Compare(clientv3.CreateRevision(string(compare.Keys.Key)), "=", compare.Number))
+		compares = append(compares,
+			clientv3.Compare(clientv3.CreateRevision(string(compare.Keys.Key)), "=", compare.Number))
 	}
-	response, err := c.client.Txn(ctx).If(compares...).Then(convertOps(txn.Then)...).Else(convertOps(txn.Else)...).Commit()
+	response, err := c.client.Txn(ctx).If(compares...).Then(convertOps(txn.Then)...).Else(
+		convertOps(txn.Else)...).Commit()
 	if err != nil {
 		return 0, 0, err
 	}
 	for _, result := range response.Responses {
-		for _, pair := range append(result.GetResponseRange().GetKvs(), result.GetResponseDeleteRange().GetPrevKvs()...) {
+		for _, pair := range append(result.GetResponseRange().GetKvs(),
+			result.GetResponseDeleteRange().GetPrevKvs()...) {
 			keyCount, valueBytes = keyCount+1, valueBytes+len(pair.Value)
 		}
 	}

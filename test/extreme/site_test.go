@@ -72,7 +72,9 @@ func startSite(t *testing.T, binary string) *site {
 	ctx, cancel := context.WithTimeout(t.Context(), runTimeout)
 	t.Cleanup(cancel)
 	s.ctx, s.fail = context.WithCancelCause(ctx)
-	s.testbed, err = testbed.Start(testbed.Config{Binary: binary, Directory: directory, SiteCount: 1, Groups: []string{groupName}}, s.fail)
+	s.testbed, err = testbed.Start(testbed.Config{
+		Binary: binary, Directory: directory, SiteCount: 1, Groups: []string{groupName},
+	}, s.fail)
 	testsupport.RequireNoError(t, err)
 	s.Site, s.monitor = s.testbed.Plan.Sites[0], testbed.StartMonitor(s.testbed.Plan, nil)
 	var sampler sync.WaitGroup
@@ -93,7 +95,8 @@ func startSite(t *testing.T, binary string) *site {
 func (s *site) enforceMemoryCap() {
 	for _, process := range s.testbed.Processes {
 		if peakBytes := process.GetUsage().PeakMemoryBytes; peakBytes > maxResidentBytes {
-			s.fail(fmt.Errorf("%s has used %d MiB; the cap is %d MiB", process.Name, peakBytes>>20, maxResidentBytes>>20))
+			s.fail(fmt.Errorf("%s has used %d MiB; the cap is %d MiB", process.Name, peakBytes>>20,
+				maxResidentBytes>>20))
 			s.testbed.Processes.Terminate()
 			return
 		}
@@ -150,7 +153,8 @@ func (s *site) newStepTask(step core.Step) func() error {
 func getLeaderStatus(ctx context.Context, nodes *cluster.Client) (status *replication.Status, err error) {
 	err = testbed.WaitUntil(ctx, waitTimeout, func(context.Context) error {
 		var found bool
-		if status, found = nodes.GetView().GetLeader(); !found {
+		status, found = nodes.GetView().GetLeader()
+		if !found {
 			return errors.New("the cluster has no leader")
 		}
 		return nil
@@ -165,8 +169,10 @@ func (s *site) waitForMirror() error {
 		return err
 	}
 	return testbed.WaitUntil(s.ctx, waitTimeout, func(context.Context) error {
-		for _, node := range append(s.monitor.Sites[0].Source.GetView().Nodes, s.monitor.Sites[0].Target.GetView().Nodes...) {
-			if node.Status == nil || node.Status.Position.Revision < revision || node.Status.Control.Link.State != replication.LinkFollowing {
+		for _, node := range append(s.monitor.Sites[0].Source.GetView().Nodes,
+			s.monitor.Sites[0].Target.GetView().Nodes...) {
+			if node.Status == nil || node.Status.Position.Revision < revision ||
+				node.Status.Control.Link.State != replication.LinkFollowing {
 				return fmt.Errorf("node %s is not following at revision %d: %+v", node.Address, revision, node.Status)
 			}
 			if s.seedID == 0 {
@@ -197,8 +203,10 @@ func (s *site) requireConfiguration(primary kv.ClusterName, mode replication.Mod
 	s.t.Helper()
 	for _, nodes := range []*cluster.Client{s.monitor.Sites[0].Source, s.monitor.Sites[0].Target} {
 		status, err := getLeaderStatus(s.ctx, nodes)
-		if s.requireSuccess(err); status.Control.Configuration.Primary != primary || status.Control.Configuration.Mode != mode {
-			s.t.Fatalf("%s has configuration %+v; expected primary %s in mode %s", status.Node, status.Control.Configuration, primary, mode)
+		s.requireSuccess(err)
+		if status.Control.Configuration.Primary != primary || status.Control.Configuration.Mode != mode {
+			s.t.Fatalf("%s has configuration %+v; expected primary %s in mode %s", status.Node,
+				status.Control.Configuration, primary, mode)
 		}
 	}
 }

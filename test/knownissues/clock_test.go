@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package knownissues_test
 
 import (
@@ -13,7 +11,8 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// resumeBackup returns the revision at which a restored standalone primary resumes without an orchestrator, if its clock reads now.
+// resumeBackup returns the revision at which a restored standalone primary resumes without an orchestrator, if its
+// clock reads now.
 func resumeBackup(t *testing.T, now time.Time) kv.Revision {
 	machine := state.NewPrimary("source")
 	for _, command := range []*state.Command{
@@ -29,7 +28,7 @@ func resumeBackup(t *testing.T, now time.Time) kv.Revision {
 	if !view.IsPrimary() {
 		t.Fatal("the primary has not resumed")
 	}
-	return view.GetReleased().Revision
+	return view.GetVisible().Revision
 }
 
 func TestSecondRestoreWithAnEarlierClockReusesNoRevision(t *testing.T) {

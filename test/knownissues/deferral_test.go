@@ -1,5 +1,3 @@
-//go:build knownissues
-
 package knownissues_test
 
 import (
@@ -28,5 +26,6 @@ func TestLastDelayedRenewalOfAGroupFindsItsLease(t *testing.T) {
 		hasExpired = true
 		break
 	}
-	testsupport.ExpectFailure(t, "bug-overload-loses-live-lease", hasExpired, "a lease expired, because the deferral had ended")
+	testsupport.ExpectFailure(t, "bug-overload-loses-live-lease", hasExpired,
+		"a lease expired, because the deferral had ended")
 }

@@ -60,7 +60,8 @@ func (s *site) startLibraryApplication(name string, config client.Config) *appli
 	config.Group = groupName
 	if s.plan.Certs != "" {
 		var err error
-		config.Credentials, err = client.LoadCredentials(certs.GetDirectory(s.getCertsRoot(), certs.GetDefaultClient(s.plan.Sites[0].Name)))
+		config.Credentials, err = client.LoadCredentials(certs.GetDirectory(s.getCertsRoot(),
+			certs.GetDefaultClient(s.plan.Sites[0].Name)))
 		testsupport.RequireNoError(s.t, err)
 	}
 	ctx, cancel := context.WithTimeout(s.t.Context(), waitTimeout)
@@ -79,7 +80,8 @@ func (s *site) startLibraryApplication(name string, config client.Config) *appli
 		}
 		events, err := watch.Next(ctx)
 		if err != nil || len(events) != 1 || events[0].KV.ModRevision != revision || events[0].KV.Version != version {
-			return fmt.Errorf("the watch delivered %+v and %w, expected version %d at revision %d", events, err, version, revision)
+			return fmt.Errorf("the watch delivered %+v and %w, expected version %d at revision %d", events, err,
+				version, revision)
 		}
 		if stored, _, err := library.Get(ctx, name); err != nil || stored == nil || stored.Version != version {
 			return fmt.Errorf("the read returned %+v and %w, expected version %d", stored, err, version)
@@ -105,7 +107,8 @@ func (s *site) startStockApplication(name string, endpoints ...string) *applicat
 		if update := <-watch; len(update.Events) != 1 || update.Events[0].Kv.Version != version {
 			return fmt.Errorf("the watch delivered %+v, expected version %d", update, version)
 		}
-		if stored, err := stock.Get(ctx, name); err != nil || len(stored.Kvs) != 1 || string(stored.Kvs[0].Value) != value {
+		if stored, err := stock.Get(ctx, name); err != nil || len(stored.Kvs) != 1 ||
+			string(stored.Kvs[0].Value) != value {
 			return fmt.Errorf("the read returned %+v and %w, expected the value %s", stored, err, value)
 		}
 		return nil
@@ -114,7 +117,8 @@ func (s *site) startStockApplication(name string, endpoints ...string) *applicat
 
 // requireMemberList fails unless the server at address lists itself and the plan's nodes to etcd's client.
 func (s *site) requireMemberList(address string) {
-	expected := slices.Compact(slices.Sorted(slices.Values(append([]string{address}, s.plan.Sites[0].Source.Endpoints...))))
+	expected := slices.Compact(
+		slices.Sorted(slices.Values(append([]string{address}, s.plan.Sites[0].Source.Endpoints...))))
 	stock, err := clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop()})
 	testsupport.RequireNoError(s.t, err)
 	defer stock.Close()
@@ -127,7 +131,8 @@ func (s *site) requireMemberList(address string) {
 		for _, member := range list.Members {
 			actual = append(actual, strings.TrimPrefix(member.ClientURLs[0], "http://"))
 		}
-		if slices.Sort(actual); !slices.Equal(actual, expected) {
+		slices.Sort(actual)
+		if !slices.Equal(actual, expected) {
 			return fmt.Errorf("%s lists %q, expected %q", address, actual, expected)
 		}
 		return nil
@@ -139,7 +144,9 @@ func (s *site) requireProgress(applications ...*application) {
 	s.t.Helper()
 	for _, a := range applications {
 		expected := a.stepCount.Load() + 3
-		testsupport.WaitUntil(s.t, waitTimeout, a.name+" makes progress", func() bool { return a.stepCount.Load() >= expected || s.t.Failed() })
+		testsupport.WaitUntil(s.t, waitTimeout, a.name+" makes progress", func() bool {
+			return a.stepCount.Load() >= expected || s.t.Failed()
+		})
 	}
 	if s.t.Failed() {
 		s.t.FailNow()

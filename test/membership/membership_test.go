@@ -31,7 +31,9 @@ func (s *site) startLoad() []*application {
 
 // findOther returns the first of the plan's nodes that is not among excluded.
 func (s *site) findOther(excluded ...string) string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.nodes)), func(name string) bool { return slices.Contains(excluded, name) })[0]
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.nodes)), func(name string) bool {
+		return slices.Contains(excluded, name)
+	})[0]
 }
 
 func runOnBothVersions(t *testing.T, test func(s *site)) {
@@ -82,8 +84,10 @@ func TestClusterGrowsAndThenMigrates(t *testing.T) {
 		s.waitForVoters()
 
 		planned := s.plan.Sites[0]
-		s.startServer("t1", s.addIdentity(certs.GetNode(planned.Name, planned.Target).String(), "node", "--cluster", "new", "--version", "v2",
-			"--listen", planned.Target.Endpoints[0], "--peers", "t1="+s.takeAddress(), "--data-dir", filepath.Join(s.directory, "t1"))...)
+		s.startServer("t1", s.addIdentity(certs.GetNode(planned.Name, planned.Target).String(), "node", "--cluster",
+			"new", "--version", "v2",
+			"--listen", planned.Target.Endpoints[0], "--peers", "t1="+s.takeAddress(), "--data-dir",
+			filepath.Join(s.directory, "t1"))...)
 		s.startServer("bridge", "bridge", "--plan", s.getPlanPath())
 		s.repeatCommand("preflight")
 		testsupport.RequireNoError(t, os.WriteFile(s.getPlanPath(), earlierPlan, 0o600))
@@ -119,12 +123,16 @@ func TestEveryNodeIsReplaced(t *testing.T) {
 		s.waitForVoters()
 		// The command's topology lists no gateway, which must not send its clients to the nodes.
 		s.requireProgress(applications...)
-		testsupport.WaitUntil(s.t, waitTimeout, "the client uses its gateway", func() bool { return applications[1].library.GetStatus().Gateway != "" })
+		testsupport.WaitUntil(s.t, waitTimeout, "the client uses its gateway", func() bool {
+			return applications[1].library.GetStatus().Gateway != ""
+		})
 
 		paused := s.findOther("n4")
 		removed = s.dropNode(paused)
 		s.startNodes("n5")
-		s.runMemberCommand(map[string]func(){"make n5 a voter": func() { removed.SendSignal(syscall.SIGSTOP) }}, "replace", paused, "n5")
+		s.runMemberCommand(map[string]func(){"make n5 a voter": func() {
+			removed.SendSignal(syscall.SIGSTOP)
+		}}, "replace", paused, "n5")
 		removed.SendSignal(syscall.SIGCONT)
 		s.requireRemoval(paused, removed)
 		s.waitForVoters()
@@ -133,7 +141,9 @@ func TestEveryNodeIsReplaced(t *testing.T) {
 		removed = s.dropNode(dead)
 		removed.Kill()
 		s.startNodes("n6")
-		s.runMemberCommand(map[string]func(){"add n6 as a learner": func() { s.restartNode("n6") }}, "replace", dead, "n6")
+		s.runMemberCommand(map[string]func(){"add n6 as a learner": func() {
+			s.restartNode("n6")
+		}}, "replace", dead, "n6")
 		removed.Child = s.startServer(dead, removed.arguments...)
 		s.requireProgress(applications...)
 		s.requireRefusal("never used again", "member", "add", dead, "--cluster", "old")
@@ -151,7 +161,8 @@ func TestEveryNodeIsReplaced(t *testing.T) {
 	})
 }
 
-// By its own records the v2 target of a migration from etcd is a standalone primary. Only the reserved key shows that migration.
+// By its own records the v2 target of a migration from etcd is a standalone primary. Only the reserved key shows that
+// migration.
 func TestTargetOfAnEtcdMigrationKeepsItsVoters(t *testing.T) {
 	t.Parallel()
 	s, epochKey := startSite(t, codec.V2, true), protocol.ReservedStart+"epoch"

@@ -56,13 +56,14 @@ func startSite(t *testing.T, format codec.Format, hasTLS bool) *site {
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(release)
 	s := &site{t: t, directory: t.TempDir(), free: addresses, nodes: map[string]*node{}}
-	s.plan = plan.Plan{Orchestrators: []string{s.takeAddress()}, Settings: plan.Settings{BakeTime: new(time.Millisecond)}, Sites: []plan.Site{{
-		Name: "site", Groups: []string{groupName},
-		Source:   plan.Cluster{Name: "old", Version: format},
-		Target:   plan.Cluster{Name: "new", Version: codec.V2, Endpoints: []string{s.takeAddress()}},
-		Bridges:  []plan.Bridge{{Name: "bridge", SourceRelay: s.takeAddress(), TargetRelay: s.takeAddress()}},
-		Gateways: []plan.Gateway{{Name: "gateway", Address: s.takeAddress()}},
-	}}}
+	s.plan = plan.Plan{Orchestrators: []string{s.takeAddress()},
+		Settings: plan.Settings{BakeTime: new(time.Millisecond)}, Sites: []plan.Site{{
+			Name: "site", Groups: []string{groupName},
+			Source:   plan.Cluster{Name: "old", Version: format},
+			Target:   plan.Cluster{Name: "new", Version: codec.V2, Endpoints: []string{s.takeAddress()}},
+			Bridges:  []plan.Bridge{{Name: "bridge", SourceRelay: s.takeAddress(), TargetRelay: s.takeAddress()}},
+			Gateways: []plan.Gateway{{Name: "gateway", Address: s.takeAddress()}},
+		}}}
 	if hasTLS {
 		s.plan.Certs = "certs"
 	}
@@ -115,11 +116,14 @@ func (s *site) startNodes(names ...string) {
 		peers = append(peers, name+"="+peer.peerAddress)
 	}
 	for _, name := range names {
-		s.nodes[name].arguments = s.addIdentity(certs.GetNode(planned.Name, planned.Source).String(), "node", "--cluster", "old",
-			"--version", planned.Source.Version.String(), "--listen", s.nodes[name].address, "--peers", strings.Join(peers, ","),
+		s.nodes[name].arguments = s.addIdentity(certs.GetNode(planned.Name, planned.Source).String(), "node",
+			"--cluster", "old",
+			"--version", planned.Source.Version.String(), "--listen", s.nodes[name].address, "--peers",
+			strings.Join(peers, ","),
 			"--data-dir", filepath.Join(s.directory, name))
 		if planned.Source.Version == codec.V1 {
-			s.nodes[name].arguments = append(s.nodes[name].arguments, "--etcd-endpoints", strings.Join(planned.Source.Endpoints, ","))
+			s.nodes[name].arguments = append(s.nodes[name].arguments, "--etcd-endpoints",
+				strings.Join(planned.Source.Endpoints, ","))
 		}
 		s.restartNode(name)
 	}
@@ -144,19 +148,22 @@ func (s *site) dropNode(name string) *node {
 
 func (s *site) startServer(name string, arguments ...string) *testbed.Child {
 	arguments = slices.Concat([]string{"serve"}, arguments, []string{"--name", name})
-	child, err := testbed.StartChild(os.Args[0], arguments, filepath.Join(s.directory, name+".log"), func(output io.Reader) {
-		_, _ = io.Copy(io.Discard, output)
-	})
+	child, err := testbed.StartChild(os.Args[0], arguments, filepath.Join(s.directory, name+".log"),
+		func(output io.Reader) {
+			_, _ = io.Copy(io.Discard, output)
+		})
 	testsupport.RequireNoError(s.t, err)
 	s.t.Cleanup(func() {
-		if child.Kill(); s.t.Failed() {
+		child.Kill()
+		if s.t.Failed() {
 			s.t.Log(child.DescribeExit(name))
 		}
 	})
 	return child
 }
 
-// runCommand returns the standard output, and an error with the standard error. It calls each of faults once, when a progress line has its key.
+// runCommand returns the standard output, and an error with the standard error. It calls each of faults once, when a
+// progress line has its key.
 func (s *site) runCommand(faults map[string]func(), arguments ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(s.t.Context(), waitTimeout)
 	defer cancel()
@@ -174,7 +181,8 @@ func (s *site) runCommand(faults map[string]func(), arguments ...string) (string
 		}
 	}
 	if err := command.Wait(); err != nil {
-		return output.String(), fmt.Errorf("cutover %s: %w\n%s%s", strings.Join(arguments, " "), err, &progress, &output)
+		return output.String(),
+			fmt.Errorf("cutover %s: %w\n%s%s", strings.Join(arguments, " "), err, &progress, &output)
 	}
 	if len(faults) > 0 {
 		s.t.Fatalf("no progress line had %q:\n%s", slices.Collect(maps.Keys(faults)), &progress)
@@ -182,7 +190,8 @@ func (s *site) runCommand(faults map[string]func(), arguments ...string) (string
 	return output.String(), nil
 }
 
-// repeatCommand repeats a command until it succeeds, since a process may be starting, and a slow machine may fail a gate.
+// repeatCommand repeats a command until it succeeds, since a process may be starting, and a slow machine may fail a
+// gate.
 func (s *site) repeatCommand(arguments ...string) {
 	s.t.Helper()
 	s.waitUntil(func(context.Context) error {
@@ -199,7 +208,8 @@ func (s *site) waitUntil(check func(context.Context) error) {
 // runMemberCommand runs a member command, which must succeed at its first attempt.
 func (s *site) runMemberCommand(faults map[string]func(), arguments ...string) (result membership.Result) {
 	s.t.Helper()
-	output, err := s.runCommand(faults, slices.Concat([]string{"member"}, arguments, []string{"--cluster", "old", "--json"})...)
+	output, err := s.runCommand(faults,
+		slices.Concat([]string{"member"}, arguments, []string{"--cluster", "old", "--json"})...)
 	testsupport.RequireNoError(s.t, err)
 	testsupport.RequireNoError(s.t, json.Unmarshal([]byte(output), &result))
 	return result
@@ -212,7 +222,8 @@ func (s *site) requireRefusal(expected string, arguments ...string) {
 	}
 }
 
-// waitForVoters waits until the members are exactly the plan's nodes, all of them current voters, and returns the leader.
+// waitForVoters waits until the members are exactly the plan's nodes, all of them current voters, and returns the
+// leader.
 func (s *site) waitForVoters() (leader string) {
 	s.t.Helper()
 	s.waitUntil(func(context.Context) error {
@@ -222,9 +233,10 @@ func (s *site) waitForVoters() (leader string) {
 			if member.State == "leader" {
 				leader = member.Name
 			}
-			if len(members) != len(s.nodes) || planned == nil || member.Role != "voter" || member.Address != planned.address ||
-				member.State != "leader" && member.State != "follower" {
-				return fmt.Errorf("the members are %+v, expected the voters %q", members, slices.Sorted(maps.Keys(s.nodes)))
+			if len(members) != len(s.nodes) || planned == nil || member.Role != "voter" ||
+				member.Address != planned.address || member.State != "leader" && member.State != "follower" {
+				return fmt.Errorf("the members are %+v, expected the voters %q", members,
+					slices.Sorted(maps.Keys(s.nodes)))
 			}
 		}
 		return nil
@@ -240,7 +252,8 @@ func (s *site) requireRemoval(name string, removed *node) {
 	case <-time.After(waitTimeout):
 		s.t.Fatalf("node %s still runs", name)
 	}
-	if exit := removed.DescribeExit(name).Error(); !strings.Contains(exit, "exit status 78") || !strings.Contains(exit, "has been removed") {
+	if exit := removed.DescribeExit(name).Error(); !strings.Contains(exit, "exit status 78") ||
+		!strings.Contains(exit, "has been removed") {
 		s.t.Fatal(exit)
 	}
 }

@@ -4,5 +4,8 @@
 //
 //	go test -tags mutation ./test/mutation
 //
-// Without the tag, it checks only that each mutation still matches the source.
+// Without the tag, it checks only that each mutation still matches the source and passes the type checker.
+//
+// TestPowerLossCatchesRemovalOfEverySync removes each sync of the product code in turn, and expects a power-loss test
+// to report damage. Add a new sync to its table syncSites.
 package mutation

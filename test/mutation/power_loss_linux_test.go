@@ -17,12 +17,14 @@ func TestPowerLossCatchesRemovalOfEverySync(t *testing.T) {
 	for _, test := range syncSites {
 		tests[test], arguments = true, append(arguments, "../../internal/"+test.directory)
 	}
-	if output, err := exec.CommandContext(t.Context(), "go", append(arguments, "-o", binaryDirectory)...).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), "go",
+		append(arguments, "-o", binaryDirectory)...).CombinedOutput(); err != nil {
 		t.Fatalf("build the tests: %v\n%s", err, output)
 	}
 	runTest := func(t *testing.T, test crashTest, removedSite string) ([]byte, error) {
 		t.Parallel()
-		command := exec.CommandContext(t.Context(), filepath.Join(binaryDirectory, filepath.Base(test.directory)+".test"), "-test.run=^"+test.name+"$")
+		command := exec.CommandContext(t.Context(),
+			filepath.Join(binaryDirectory, filepath.Base(test.directory)+".test"), "-test.run=^"+test.name+"$")
 		command.Dir = "../../internal/" + test.directory
 		command.Env = append(os.Environ(), "CUTOVER_REMOVED_SYNC="+removedSite)
 		return command.CombinedOutput()

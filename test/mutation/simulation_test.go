@@ -5,6 +5,8 @@ package mutation
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -21,6 +23,18 @@ func TestOverloadSimulationCatchesEveryMutation(t *testing.T) {
 
 func TestEtcdMirrorSimulationCatchesEveryMutation(t *testing.T) {
 	requireCaught(t, "../etcdmirror", etcdMirrorMutations, "-violation")
+}
+
+// writeOverlay returns the path of a file for go build's -overlay flag.
+func writeOverlay(t *testing.T, m mutation) string {
+	sourcePath, mutated := m.mutateSource(t)
+	directory := t.TempDir()
+	mutatedPath, overlayPath := filepath.Join(directory, "mutated.go"), filepath.Join(directory, "overlay.json")
+	testsupport.RequireNoError(t, os.WriteFile(mutatedPath, mutated, 0o600))
+	overlay, err := json.Marshal(map[string]map[string]string{"Replace": {sourcePath: mutatedPath}})
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	return overlayPath
 }
 
 // requireCaught runs the tests of the package in directory with each mutation, until one fails with its violation.

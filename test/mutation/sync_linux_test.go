@@ -79,7 +79,9 @@ var syncSites = map[string]crashTest{
 
 // syncName matches the functions that sync, and the flags that make writes do so. A function of
 // this module whose only job is to sync has a name that matches, so each of its calls counts.
-var syncName = regexp.MustCompile(`^(Sync|Fsync|Fdatasync|Syncfs|Msync|SyncFileRange|(O|RWF)_D?SYNC|SYS_F?(DATA)?SYNC|[sS]ync(Data|Directory|Path|File|Segment))$`)
+var syncName = regexp.MustCompile(
+	`^(Sync|Fsync|Fdatasync|Syncfs|Msync|SyncFileRange|(O|RWF)_D?SYNC|SYS_F?(DATA)?SYNC|` +
+		`[sS]ync(Data|Directory|Path|File|Segment))$`)
 
 // switchSource is added to each package with a sync. One build then serves every mutation.
 const switchSource = `package %s
@@ -112,7 +114,8 @@ func getName(expression ast.Expr) string {
 	return ""
 }
 
-// findSyncs returns the sites in a declaration of the file at path, and the insertions that make each of them removable.
+// findSyncs returns the sites in a declaration of the file at path, and the insertions that make each of them
+// removable.
 func findSyncs(path string, declaration ast.Decl) (sites []string, insertions []insertion) {
 	caller := "declaration"
 	addSite := func(callee string) string {
@@ -132,7 +135,8 @@ func findSyncs(path string, declaration ast.Decl) (sites []string, insertions []
 			isHandled[typed.Fun] = true
 			switch callee := getName(typed.Fun); {
 			case callee == "AppendLog":
-				insertions = append(insertions, insertion{typed.Args[2].End(), fmt.Sprintf(" && isSyncKept(%q)", addSite(callee))})
+				insertions = append(insertions,
+					insertion{typed.Args[2].End(), fmt.Sprintf(" && isSyncKept(%q)", addSite(callee))})
 			case syncName.MatchString(callee) && (callee != "Sync" || len(typed.Args) == 0):
 				prefix := fmt.Sprintf("callIfKept(%q, func() error { return ", addSite(callee))
 				insertions = append(insertions, insertion{typed.Pos(), prefix}, insertion{typed.End(), " })"})
@@ -144,8 +148,10 @@ func findSyncs(path string, declaration ast.Decl) (sites []string, insertions []
 			}
 		case *ast.CompositeLit:
 			// bbolt syncs its commits unless its options say otherwise. createDatabase makes no commit.
-			if selector, isSelector := typed.Type.(*ast.SelectorExpr); isSelector && getName(selector.X) == "bbolt" && caller != "createDatabase" {
-				insertions = append(insertions, insertion{typed.Lbrace + 1, fmt.Sprintf("NoSync: !isSyncKept(%q), ", addSite(selector.Sel.Name))})
+			if selector, isSelector := typed.Type.(*ast.SelectorExpr); isSelector && getName(selector.X) == "bbolt" &&
+				caller != "createDatabase" {
+				insertions = append(insertions,
+					insertion{typed.Lbrace + 1, fmt.Sprintf("NoSync: !isSyncKept(%q), ", addSite(selector.Sel.Name))})
 			}
 		}
 		return true
@@ -153,7 +159,8 @@ func findSyncs(path string, declaration ast.Decl) (sites []string, insertions []
 	return sites, insertions
 }
 
-// writeSyncOverlay returns every site in the module's product code, and the path of an overlay that makes them removable.
+// writeSyncOverlay returns every site in the module's product code, and the path of an overlay that makes them
+// removable.
 func writeSyncOverlay(t *testing.T) (sites []string, overlayPath string) {
 	internalPath, err := filepath.Abs("../../internal")
 	testsupport.RequireNoError(t, err)
@@ -165,35 +172,39 @@ func writeSyncOverlay(t *testing.T) (sites []string, overlayPath string) {
 		testsupport.RequireNoError(t, os.WriteFile(file.Name(), []byte(contents), 0o600))
 		return file.Name()
 	}
-	testsupport.RequireNoError(t, filepath.WalkDir(filepath.Dir(internalPath), func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() && slices.Contains([]string{".git", "bin", "testdata", "crashfs", "testsupport"}, entry.Name()) {
-			return cmp.Or(err, fs.SkipDir)
-		}
-		if !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+	testsupport.RequireNoError(t,
+		filepath.WalkDir(filepath.Dir(internalPath), func(path string, entry fs.DirEntry, err error) error {
+			if err != nil || entry.IsDir() &&
+				slices.Contains([]string{".git", "bin", "testdata", "crashfs", "testsupport"}, entry.Name()) {
+				return cmp.Or(err, fs.SkipDir)
+			}
+			if !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
+				return nil
+			}
+			if isBuilt, err := build.Default.MatchFile(filepath.Split(path)); !isBuilt {
+				return err
+			}
+			source, err := os.ReadFile(path)
+			testsupport.RequireNoError(t, err)
+			file, err := parser.ParseFile(token.NewFileSet(), path, source, 0)
+			testsupport.RequireNoError(t, err)
+			var insertions []insertion
+			for _, declaration := range file.Decls {
+				found, added := findSyncs(strings.TrimPrefix(path, internalPath+"/"), declaration)
+				sites, insertions = append(sites, found...), append(insertions, added...)
+			}
+			slices.SortStableFunc(insertions, func(a, b insertion) int { return int(b.position - a.position) })
+			for _, added := range insertions {
+				source = slices.Insert(source, int(added.position-file.FileStart), []byte(added.text)...)
+			}
+			if len(insertions) > 0 {
+				replacements[path] = writeOutput(string(source))
+				replacements[filepath.Join(filepath.Dir(path), "sync_switch.go")] = writeOutput(
+					fmt.Sprintf(switchSource,
+						file.Name.Name))
+			}
 			return nil
-		}
-		if isBuilt, err := build.Default.MatchFile(filepath.Split(path)); !isBuilt {
-			return err
-		}
-		source, err := os.ReadFile(path)
-		testsupport.RequireNoError(t, err)
-		file, err := parser.ParseFile(token.NewFileSet(), path, source, 0)
-		testsupport.RequireNoError(t, err)
-		var insertions []insertion
-		for _, declaration := range file.Decls {
-			found, added := findSyncs(strings.TrimPrefix(path, internalPath+"/"), declaration)
-			sites, insertions = append(sites, found...), append(insertions, added...)
-		}
-		slices.SortStableFunc(insertions, func(a, b insertion) int { return int(b.position - a.position) })
-		for _, added := range insertions {
-			source = slices.Insert(source, int(added.position-file.FileStart), []byte(added.text)...)
-		}
-		if len(insertions) > 0 {
-			replacements[path] = writeOutput(string(source))
-			replacements[filepath.Join(filepath.Dir(path), "sync_switch.go")] = writeOutput(fmt.Sprintf(switchSource, file.Name.Name))
-		}
-		return nil
-	}))
+		}))
 	overlay, err := json.Marshal(map[string]map[string]string{"Replace": replacements})
 	testsupport.RequireNoError(t, err)
 	return sites, writeOutput(string(overlay))
@@ -202,6 +213,7 @@ func writeSyncOverlay(t *testing.T) (sites []string, overlayPath string) {
 func TestEverySyncHasATest(t *testing.T) {
 	sites, _ := writeSyncOverlay(t)
 	if diff := gocmp.Diff(slices.Sorted(maps.Keys(syncSites)), slices.Sorted(slices.Values(sites))); diff != "" {
-		t.Fatalf("syncSites differs from the syncs in product code (-listed +found); each needs a test that fails without it:\n%s", diff)
+		t.Fatalf("syncSites differs from the syncs in product code (-listed +found); each needs a test that fails "+
+			"without it:\n%s", diff)
 	}
 }

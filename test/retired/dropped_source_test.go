@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/cli"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -25,8 +26,10 @@ func TestMain(m *testing.M) { testsupport.RunTestsOrCommand(m, cli.Main) }
 func waitForOutput(t *testing.T, planPath, arguments string, expectsFailure bool, expected string) (output string) {
 	t.Helper()
 	testsupport.RequireNoError(t, testbed.WaitUntil(t.Context(), time.Minute, func(context.Context) error {
-		printed, err := exec.CommandContext(t.Context(), os.Args[0], append(strings.Fields(arguments), "--plan", planPath)...).CombinedOutput()
-		if output = string(printed); (err != nil) != expectsFailure || !strings.Contains(output, expected) {
+		printed, err := exec.CommandContext(t.Context(), os.Args[0],
+			append(strings.Fields(arguments), "--plan", planPath)...).CombinedOutput()
+		output = string(printed)
+		if (err != nil) != expectsFailure || !strings.Contains(output, expected) {
 			return errors.Join(errors.New("cutover "+arguments+" printed: "+output), err)
 		}
 		return nil
@@ -35,13 +38,11 @@ func waitForOutput(t *testing.T, planPath, arguments string, expectsFailure bool
 }
 
 func TestPlanDropsTheSourceOnlyAfterTheRetire(t *testing.T) {
-	testsupport.SkipIfShort(t)
 	directory := t.TempDir()
-	bed, err := testbed.Start(testbed.Config{
-		Binary: os.Args[0], Directory: directory, SiteCount: 1, Settings: plan.Settings{BakeTime: new(time.Millisecond)},
-	}, func(err error) { t.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(t, err)
-	defer bed.Close()
+	bed := testsite.Start(t, testbed.Config{
+		Directory: directory,
+		Settings:  plan.Settings{BakeTime: new(time.Millisecond)},
+	})
 	// One gateway takes the name and the address of a bridge's, and one the address of a source node.
 	dropped, site := *bed.Plan, bed.Plan.Sites[0]
 	site.Gateways = []plan.Gateway{site.ListAllGateways()[0], {Name: "inheritor", Address: site.Source.Endpoints[0]}}
@@ -58,8 +59,11 @@ func TestPlanDropsTheSourceOnlyAfterTheRetire(t *testing.T) {
 
 	bed.Select(0, testbed.RoleSource, testbed.RoleBridge).Terminate()
 	for _, planned := range site.Gateways {
-		gateway, err := testbed.StartChild(os.Args[0], []string{"serve", "gateway", "--plan", droppedPath, "--name", planned.Name},
-			filepath.Join(directory, planned.Name+".log"), func(output io.Reader) { _, _ = io.Copy(io.Discard, output) })
+		gateway, err := testbed.StartChild(os.Args[0],
+			[]string{"serve", "gateway", "--plan", droppedPath, "--name", planned.Name},
+			filepath.Join(directory, planned.Name+".log"), func(output io.Reader) {
+				_, _ = io.Copy(io.Discard, output)
+			})
 		testsupport.RequireNoError(t, err)
 		defer gateway.Kill()
 	}
@@ -69,7 +73,8 @@ func TestPlanDropsTheSourceOnlyAfterTheRetire(t *testing.T) {
 	waitForOutput(t, droppedPath, "member list --cluster source", true, `has the clusters ["target"]`)
 	waitForOutput(t, droppedPath, "preflight", false, "the migration is finished")
 	waitForOutput(t, droppedPath, "backup "+filepath.Join(directory, "backup.db"), false, "is intact")
-	if output := waitForOutput(t, droppedPath, "status --check", false, "serving"); strings.Contains(output, "unknown") {
+	if output := waitForOutput(t, droppedPath, "status --check", false, "serving"); strings.Contains(output,
+		"unknown") {
 		t.Errorf("the status still shows the source:\n%s", output)
 	}
 	// Another order of the endpoints makes the orchestrator check the identity of each node.

@@ -146,7 +146,8 @@ func (d *direction) sendAcknowledgements(acknowledgement replication.Acknowledge
 }
 
 func (d *direction) advanceSeed(from, to *replication.Status) {
-	if command := replication.GetSeedStep(from, to); command != nil && (command.CompleteSeed == nil || d.stageOnQuorum(command.CompleteSeed.Link.SeedID)) {
+	if command := replication.GetSeedStep(from, to); command != nil &&
+		(command.CompleteSeed == nil || d.stageOnQuorum(command.CompleteSeed.Link.SeedID)) {
 		d.execute(command)
 	}
 }
@@ -163,7 +164,7 @@ func (d *direction) execute(command *replication.Command) {
 func (d *direction) stageOnQuorum(seedID replication.SeedID) bool {
 	completeCount := 0
 	for index, n := range d.to.cluster.nodes {
-		if status := d.to.getFresh(index); status != nil && status.Staged.SeedID == seedID && status.Staged.Complete {
+		if status := d.to.getRecent(index); status != nil && status.Staged.SeedID == seedID && status.Staged.Complete {
 			completeCount++
 		} else {
 			d.stageChunk(n, seedID, nil)

@@ -16,22 +16,24 @@ import (
 )
 
 // checker holds the one history that clients may ever see, and fails at the first contradiction.
-// It watches every node, so it treats whatever any node has released as seen by a client.
+// It watches every node, so it treats whatever any node has made visible as seen by a client.
 type checker struct {
 	*scheduler
-	// decided holds every decided configuration, entered the one that clusters have reached in each epoch, and newestEpoch the highest of those.
+	// decided holds every decided configuration, entered the one that clusters have reached in each epoch, and
+	// newestEpoch the highest of those.
 	decided     map[replication.Configuration]bool
 	entered     map[replication.Epoch]replication.Configuration
 	newestEpoch replication.Epoch
 	// overrides maps each configuration that an operator's override has decided to the head at that time.
 	overrides map[replication.Configuration]kv.Revision
-	// revisions holds each released revision, and head the latest. They form one chain until something is lost.
-	revisions          map[kv.Revision]revisionRecord
-	head               kv.Revision
-	releasedSequence   replication.Sequence
-	releasedCompaction kv.Revision
+	// revisions holds each visible revision, and head the latest. They form one chain until something is lost.
+	revisions         map[kv.Revision]revisionRecord
+	head              kv.Revision
+	visibleSequence   replication.Sequence
+	visibleCompaction kv.Revision
 	// hasLoss is true after a fault that the promises do not cover. mayRewind is true from each such fault until
-	// the next jump, at rewoundAt, which may leave the chain. From then on every promise holds again, for new clients.
+	// the next revision bump, at rewoundAt, which may leave the chain. From then on every promise holds again, for new
+	// clients.
 	hasLoss, mayRewind bool
 	rewoundAt          kv.Revision
 	// mayHaveTwoPrimaries leaves only the check that no revision is reused.
@@ -74,7 +76,7 @@ func (c *checker) checkDecision(next replication.Configuration, isLogReplaced bo
 	c.decided[next] = true
 }
 
-// allowRewind records a fault that may have destroyed the only copy of a released change.
+// allowRewind records a fault that may have destroyed the only copy of a visible change.
 func (c *checker) allowRewind() {
 	c.hasLoss, c.mayRewind = true, true
 	c.forgetClients()
@@ -83,9 +85,12 @@ func (c *checker) allowRewind() {
 // declareLoss records that the operator has ended a history, with an override or a restore.
 func (c *checker) declareLoss() { c.lostHolderCount = len(c.allHolders) }
 
-// forgetEpochsAfter drops the epochs that only destroyed disks had entered. An orchestrator that has lost its log may decide them again.
+// forgetEpochsAfter drops the epochs that only destroyed disks had entered. An orchestrator that has lost its log may
+// decide them again.
 func (c *checker) forgetEpochsAfter(survivingEpoch replication.Epoch) {
-	maps.DeleteFunc(c.entered, func(epoch replication.Epoch, _ replication.Configuration) bool { return epoch > survivingEpoch })
+	maps.DeleteFunc(c.entered, func(epoch replication.Epoch, _ replication.Configuration) bool {
+		return epoch > survivingEpoch
+	})
 }
 
 // forgetClients ends the promises to the running clients, whose writes and leases may be lost.
@@ -102,7 +107,8 @@ func (c *checker) isPromised(client kv.ClientID) bool {
 func (c *checker) checkAssignment(group string, assignment kv.Assignment) {
 	key := groupEpoch{group, assignment.Epoch}
 	if earlier, found := c.assignments[key]; found && earlier != assignment.Cluster && !c.hasLoss {
-		failf("group %s has two clusters at group epoch %d: %s and %s", group, assignment.Epoch, earlier, assignment.Cluster)
+		failf("group %s has two clusters at group epoch %d: %s and %s", group, assignment.Epoch, earlier,
+			assignment.Cluster)
 	}
 	c.assignments[key] = assignment.Cluster
 }
@@ -113,18 +119,21 @@ func (c *checker) checkCommit(command *state.Command, before, after *state.View)
 	if after.Control.Phase == replication.PhaseDiverged {
 		failf("cluster %s diverged after %+v", after.Name, after.Position)
 	}
-	if earlier, found := c.entered[configuration.Epoch]; !c.decided[configuration] || found && earlier != configuration && !c.hasLoss {
+	if earlier, found := c.entered[configuration.Epoch]; !c.decided[configuration] ||
+		found && earlier != configuration && !c.hasLoss {
 		failf("cluster %s entered %+v, which is undecided or differs from %+v", after.Name, configuration, earlier)
 	}
 	c.entered[configuration.Epoch] = configuration
-	if head, isOverride := c.overrides[configuration]; isOverride && configuration.Primary == after.Name && configuration != before.Control.Configuration {
+	if head, isOverride := c.overrides[configuration]; isOverride && configuration.Primary == after.Name &&
+		configuration != before.Control.Configuration {
 		delete(c.overrides, configuration)
 		if c.head != head {
-			c.allowRewind() // The previous primary has released more since the decision.
+			c.allowRewind() // The previous primary has made visible more since the decision.
 		}
 		c.declareLoss()
 	}
-	madeChange := after.Position != before.Position && (command.Request != nil || command.Writes != nil || command.Tick != nil)
+	madeChange := after.Position != before.Position &&
+		(command.Request != nil || command.Writes != nil || command.Tick != nil)
 	if madeChange && configuration.Primary != after.Name {
 		failf("two primaries: cluster %s made change %d in %+v", after.Name, after.Position.Sequence, configuration)
 	}
@@ -137,14 +146,16 @@ func (c *checker) checkCommit(command *state.Command, before, after *state.View)
 		checkBatchFence(command.Writes, before, after)
 	}
 	c.newestEpoch = max(c.newestEpoch, configuration.Epoch)
-	if after.IsAuthoritative() && configuration.Epoch == c.newestEpoch && !c.mayRewind && !c.mayHaveTwoPrimaries && after.Position.Revision >= c.rewoundAt &&
-		(after.Position.Sequence < c.releasedSequence || after.GetCompaction() < c.releasedCompaction) {
-		failf("released state was discarded: the primary %s is at sequence %d and compaction %d, but clients saw %d and %d",
-			after.Name, after.Position.Sequence, after.GetCompaction(), c.releasedSequence, c.releasedCompaction)
+	if after.IsAuthoritative() && configuration.Epoch == c.newestEpoch && !c.mayRewind && !c.mayHaveTwoPrimaries &&
+		after.Position.Revision >= c.rewoundAt &&
+		(after.Position.Sequence < c.visibleSequence || after.GetCompaction() < c.visibleCompaction) {
+		failf("visible state was discarded: the primary %s is at sequence %d and compaction %d, but clients saw "+
+			"%d and %d",
+			after.Name, after.Position.Sequence, after.GetCompaction(), c.visibleSequence, c.visibleCompaction)
 	}
 }
 
-// checkErasure checks a seed's erasure of a cluster that has released up to revision.
+// checkErasure checks a seed's erasure of a cluster that has made visible up to revision.
 func (c *checker) checkErasure(cluster kv.ClusterName, revision kv.Revision) {
 	if revision != 0 && !c.isAncestor(revision, c.head) && !c.mayHaveTwoPrimaries {
 		failf("a seed erases revision %d, which only cluster %s holds", revision, cluster)
@@ -154,7 +165,8 @@ func (c *checker) checkErasure(cluster kv.ClusterName, revision kv.Revision) {
 func (c *checker) recordValue(value []byte, revision kv.Revision) {
 	writer, _, _ := strings.Cut(string(value), "/")
 	client, _ := strconv.ParseUint(writer, 10, 64)
-	if earlier, found := c.valueRevisions[string(value)]; found && earlier != revision && c.isPromised(kv.ClientID(client)) {
+	if earlier, found := c.valueRevisions[string(value)]; found && earlier != revision &&
+		c.isPromised(kv.ClientID(client)) {
 		failf("write %s has two outcomes: revisions %d and %d (0 is a reported failure)", value, earlier, revision)
 	}
 	c.valueRevisions[string(value)] = revision
@@ -180,24 +192,29 @@ func (c *checker) checkReply(o operation, response *kv.Response, err *kv.Error) 
 		put = txn.Then[0].Put
 	}
 	switch {
-	case err != nil && err.Code != kv.CodeLeaseNotFound && (err.Code != kv.CodeLockDelay || !c.hasLoss) && (err.Code != kv.CodeCompacted || o.request.Compact == nil):
+	case err != nil && err.Code != kv.CodeLeaseNotFound && (err.Code != kv.CodeLockDelay || !c.hasLoss) &&
+		(err.Code != kv.CodeCompacted || o.request.Compact == nil):
 		failf("request %+v failed: %v", o.request, err)
 	case err == nil && response.Revision < o.minRevision:
-		failf("stale reply to %+v: revision %d, although revision %d was seen before it was sent", o.request, response.Revision, o.minRevision)
-	case err == nil && !c.isReleased(response.Revision):
-		failf("the reply to %+v has revision %d, which no node has released", o.request, response.Revision)
+		failf("stale reply to %+v: revision %d, although revision %d was seen before it was sent", o.request,
+			response.Revision, o.minRevision)
+	case err == nil && !c.isVisible(response.Revision):
+		failf("the reply to %+v has revision %d, which no node has exposed", o.request, response.Revision)
 	case put != nil && (err != nil || response.Result.Txn != nil && !response.Result.Txn.Succeeded):
 		c.recordValue(put.Value, 0)
 	case put != nil && c.valueRevisions[string(put.Value)] != response.Revision:
-		failf("write %s was acknowledged at revision %d, but the history has it at %d", put.Value, response.Revision, c.valueRevisions[string(put.Value)])
+		failf("write %s was acknowledged at revision %d, but the history has it at %d", put.Value, response.Revision,
+			c.valueRevisions[string(put.Value)])
 	case o.request.Op.Range != nil:
-		if expected := c.listPairs(response.Revision); !slices.EqualFunc(expected, response.Result.Range.KVs, isSamePair) {
-			failf("the read at revision %d differs from the history:\n%s", response.Revision, cmp.Diff(expected, response.Result.Range.KVs))
+		if expected := c.listPairs(response.Revision); !slices.EqualFunc(expected, response.Result.Range.KVs,
+			isSamePair) {
+			failf("the read at revision %d differs from the history:\n%s", response.Revision,
+				cmp.Diff(expected, response.Result.Range.KVs))
 		}
 	}
 }
 
-func (c *checker) isReleased(revision kv.Revision) bool {
+func (c *checker) isVisible(revision kv.Revision) bool {
 	_, found := c.revisions[revision]
 	return found
 }
@@ -256,7 +273,8 @@ func (c *checker) recordLockHolder(lease *leaseRecord, token kv.Revision) {
 	}
 	for _, lost := range c.allHolders[:c.lostHolderCount] {
 		if !c.mayRewind && (token <= lost.token || !lost.lease.revoked && c.Now < lost.lease.validUntil) {
-			failf("two lock holders after a lost history: lease %d with token %d, and lease %d with token %d", lost.lease.id, lost.token, lease.id, token)
+			failf("two lock holders after a lost history: lease %d with token %d, and lease %d with token %d",
+				lost.lease.id, lost.token, lease.id, token)
 		}
 	}
 	for _, other := range c.lockHolders {
@@ -265,7 +283,8 @@ func (c *checker) recordLockHolder(lease *leaseRecord, token kv.Revision) {
 			earlier = next
 		}
 		if token == other.token || !earlier.lease.revoked && c.Now < earlier.lease.validUntil {
-			failf("two lock holders: lease %d with token %d, and lease %d with token %d", other.lease.id, other.token, lease.id, token)
+			failf("two lock holders: lease %d with token %d, and lease %d with token %d", other.lease.id, other.token,
+				lease.id, token)
 		}
 	}
 	c.lockHolders = append(c.lockHolders, next)

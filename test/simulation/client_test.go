@@ -29,11 +29,11 @@ type client struct {
 	group      string
 	assignment kv.Assignment
 	// routing is nil on a site without gateways. With it, session is nil while there is no active one.
-	routing  *routing
-	session  *node
-	floor    kv.Revision
-	sequence kv.RequestSequence
-	renewals kv.RenewalSequencer
+	routing     *routing
+	session     *node
+	minRevision kv.Revision
+	sequence    kv.RequestSequence
+	renewals    kv.RenewalSequencer
 	// retry sends the operation in progress again. It is nil if there is none.
 	retry func()
 	// lease is nil if the client has none.
@@ -118,14 +118,16 @@ func (c *client) sendRequest(request *kv.Request, handle func(*kv.Response, *kv.
 
 func (c *client) callNode(n *node, request *kv.Request, handle func(*kv.Response, *kv.Error)) {
 	n.receive(func() {
-		n.startCall(request, serving.LocalOrigin, func(response *kv.Response, err *kv.Error) { c.send(func() { handle(response, err) }) })
+		n.startCall(request, serving.LocalOrigin, func(response *kv.Response, err *kv.Error) {
+			c.send(func() { handle(response, err) })
+		})
 	})
 }
 
 // run retries request until it has a definite reply, and calls complete with it.
 // The checker also sees the replies to the other attempts.
 func (c *client) run(request kv.Request, complete func(*kv.Response)) {
-	request.Floor, request.Group = c.floor, c.group
+	request.Floor, request.Group = c.minRevision, c.group
 	if request.IsWrite() {
 		c.sequence++
 		request.ID, request.OldestPending = kv.RequestID{Writer: kv.WriterID(c.id), Sequence: c.sequence}, c.sequence
@@ -153,7 +155,8 @@ func (c *client) run(request kv.Request, complete func(*kv.Response)) {
 			if err != nil {
 				return
 			}
-			if c.floor = max(c.floor, response.Revision); request.IsWrite() {
+			c.minRevision = max(c.minRevision, response.Revision)
+			if request.IsWrite() {
 				c.writeStartedAt, c.longestWrite = startedAt, max(c.longestWrite, c.Now-startedAt)
 			}
 			complete(response)
@@ -164,7 +167,9 @@ func (c *client) run(request kv.Request, complete func(*kv.Response)) {
 
 // newPut returns a put whose value identifies the client's next write.
 func (c *client) newPut(key string, lease kv.LeaseID) kv.Op {
-	return kv.Op{Put: &kv.PutRequest{Key: []byte(key), Value: fmt.Appendf(nil, "%d/%d", c.id, c.sequence+1), Lease: lease}}
+	return kv.Op{
+		Put: &kv.PutRequest{Key: []byte(key), Value: fmt.Appendf(nil, "%d/%d", c.id, c.sequence+1), Lease: lease},
+	}
 }
 
 func (c *client) startOperation() {
@@ -173,9 +178,10 @@ func (c *client) startOperation() {
 	case choice < 6:
 		c.run(kv.Request{Op: c.newPut(drawElement(c.scheduler, dataKeys), 0)}, ignoreResponse)
 	case choice < 14:
-		c.run(kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.Prefix("")}}, Monotonic: choice < 8}, ignoreResponse)
+		c.run(kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.Prefix("")}}, Monotonic: choice < 8},
+			ignoreResponse)
 	case choice < 16:
-		c.run(kv.Request{Compact: &kv.CompactRequest{Revision: c.floor}}, ignoreResponse)
+		c.run(kv.Request{Compact: &kv.CompactRequest{Revision: c.minRevision}}, ignoreResponse)
 	case c.lease != nil:
 		c.useLease(c.lease)
 	case !c.leasesEnded:
@@ -207,12 +213,13 @@ func (c *client) useLease(lease *leaseRecord) {
 		})
 	default:
 		isFree := []kv.Compare{{Keys: kv.SingleKey(lockKey), Field: kv.FieldVersion}}
-		c.run(kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{If: isFree, Then: []kv.Op{c.newPut(lockKey, lease.id)}}}}, func(response *kv.Response) {
-			if response.Result.Txn.Succeeded {
-				c.coverage["lock"]++
-				c.checker.recordLockHolder(lease, response.Revision)
-			}
-		})
+		c.run(kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{If: isFree, Then: []kv.Op{c.newPut(lockKey, lease.id)}}}},
+			func(response *kv.Response) {
+				if response.Result.Txn.Succeeded {
+					c.coverage["lock"]++
+					c.checker.recordLockHolder(lease, response.Revision)
+				}
+			})
 	}
 }
 
@@ -230,7 +237,8 @@ func (c *client) renewLease(lease *leaseRecord) {
 			lease.clockSample = kv.LeaseClockSample{Reading: response.LeaseClock, SentAt: sendTime}
 			c.checker.recordRenewal(lease, sentAt+getGrantedTTL(response))
 		default:
-			if c.checker.recordLeaseEnd(lease); c.lease == lease {
+			c.checker.recordLeaseEnd(lease)
+			if c.lease == lease {
 				c.lease = nil
 			}
 		}

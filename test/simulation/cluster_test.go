@@ -34,8 +34,8 @@ type cluster struct {
 	needsRestart bool
 	// isRestored is true from a replacement of the disks until the cluster is usable again.
 	isRestored bool
-	// releasedRevision is the latest that a node has released from the present disks.
-	releasedRevision kv.Revision
+	// visibleRevision is the latest that a node has made visible from the present disks.
+	visibleRevision kv.Revision
 	// erasedIndex is the log index of the latest erasure.
 	erasedIndex int
 
@@ -131,7 +131,8 @@ func (c *cluster) hasLeader() bool {
 // startElection deposes the leader, which may not notice for a while.
 func (c *cluster) startElection() {
 	c.leader.leadsUntil = c.Now + c.drawDuration(time.Second)
-	c.leader, c.term, c.electionEnd = drawElement(c.scheduler, c.nodes), c.term+1, c.Now+c.drawDuration(600*time.Millisecond)
+	c.leader, c.term, c.electionEnd = drawElement(c.scheduler, c.nodes), c.term+1,
+		c.Now+c.drawDuration(600*time.Millisecond)
 }
 
 // pickNode prefers the leader, as cluster.Client does. Any other node stands for a hedged attempt.
@@ -165,13 +166,15 @@ func (c *cluster) commit(command *state.Command) {
 	c.reference.Apply(command)
 	c.refreshCommitted()
 	if before.Control.HoldsCopy() && !c.committed.Control.HoldsCopy() {
-		if command.Control != nil && command.Control.BeginSeed != nil && c.wasReadAfterRewind(command.Control.BeginSeed) {
-			c.checker.checkErasure(c.Name, c.releasedRevision)
+		if command.Control != nil && command.Control.BeginSeed != nil &&
+			c.wasReadAfterRewind(command.Control.BeginSeed) {
+			c.checker.checkErasure(c.Name, c.visibleRevision)
 		}
-		c.releasedRevision, c.erasedIndex = 0, len(c.log)
+		c.visibleRevision, c.erasedIndex = 0, len(c.log)
 	}
 	if !before.IsReady() && c.committed.IsReady() {
-		if command.Token == aloneToken && c.isRestored && c.peer.committed.Control.Configuration.Epoch > c.committed.Control.Configuration.Epoch {
+		if command.Token == aloneToken && c.isRestored &&
+			c.peer.committed.Control.Configuration.Epoch > c.committed.Control.Configuration.Epoch {
 			// Its disks know nothing of the migration, and no orchestrator has fenced it in time.
 			c.checker.allowRewind()
 			c.checker.mayHaveTwoPrimaries = true
@@ -270,7 +273,7 @@ func (o *observer) pollWithDelay(delay time.Duration) {
 
 func (o *observer) forget() { *o = observer{cluster: o.cluster} }
 
-func (o *observer) getFresh(index int) *replication.Status {
+func (o *observer) getRecent(index int) *replication.Status {
 	if o.cluster.Now-o.takenAt[index] > 300*time.Millisecond {
 		return nil
 	}
@@ -279,7 +282,8 @@ func (o *observer) getFresh(index int) *replication.Status {
 
 func (o *observer) getLeader() (leader *replication.Status) {
 	for index := range nodeCount {
-		if status := o.getFresh(index); status != nil && status.IsLeader && (leader == nil || status.Term > leader.Term) {
+		if status := o.getRecent(index); status != nil && status.IsLeader &&
+			(leader == nil || status.Term > leader.Term) {
 			leader = status
 		}
 	}

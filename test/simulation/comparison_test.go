@@ -9,6 +9,7 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // restartQuorum restarts every node on its own disk, and waits until the restart is in the log.
@@ -58,19 +59,24 @@ func (c *cluster) commitWrites(count int) {
 func (c *cluster) newUnownedPut() *state.Command {
 	writer := kv.WriterID(c.random.Uint64())
 	put := &kv.PutRequest{Key: []byte("unowned"), Value: fmt.Appendf(nil, "0/%d", writer)}
-	return &state.Command{Request: &kv.Request{ID: kv.RequestID{Writer: writer, Sequence: 1}, OldestPending: 1, Op: kv.Op{Put: put}}}
+	return &state.Command{
+		Request: &kv.Request{ID: kv.RequestID{Writer: writer, Sequence: 1}, OldestPending: 1, Op: kv.Op{Put: put}},
+	}
 }
 
 // longRestartCount exceeds the number of branches that a lineage holds.
 const longRestartCount = 140
 
 func TestRestartLoopKeepsAForcedRollback(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel() // A slow test starts last, so that a mutation is caught sooner.
 	runSequence(t, func(s *site) {
 		s.requireSteps(core.ActionRun)
 		s.source.isolated, s.target.isolated, s.target.hidden = true, true, true
 		s.target.commitWrites(100)
-		s.runUntil("the source has taken over", func() bool { return s.orchestrator.getRecord().Applied && s.source.committed.IsAuthoritative() })
+		s.runUntil("the source has taken over", func() bool {
+			return s.orchestrator.getRecord().Applied && s.source.committed.IsAuthoritative()
+		})
 		s.requireWrites()
 		s.orchestrator.kill()
 		for range longRestartCount {
@@ -80,6 +86,7 @@ func TestRestartLoopKeepsAForcedRollback(t *testing.T) {
 }
 
 func TestRestartLoopQuarantinesNoAbsentStandby(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel() // A slow test starts last, so that a mutation is caught sooner.
 	runSequence(t, func(s *site) {
 		if s.drawChance(0.5) {
@@ -95,7 +102,8 @@ func TestRestartLoopQuarantinesNoAbsentStandby(t *testing.T) {
 	})
 }
 
-// saveDisksWithTail returns a backup that ends with count puts and lastCommands, which were never committed, as it is after its restart.
+// saveDisksWithTail returns a backup that ends with count puts and lastCommands, which were never committed, as it is
+// after its restart.
 func (c *cluster) saveDisksWithTail(count int, lastCommands ...*state.Command) backup {
 	machine := c.saveCheckpoint(c.reference, len(c.log)).load(c)
 	for range count {
@@ -104,7 +112,10 @@ func (c *cluster) saveDisksWithTail(count int, lastCommands ...*state.Command) b
 	for _, command := range lastCommands {
 		machine.Apply(command)
 	}
-	machine.Apply(&state.Command{Restart: &state.RestartCommand{FirstUncertain: c.committed.Position.Revision + 1}, UnixMicroseconds: c.getUnixMicroseconds()})
+	machine.Apply(&state.Command{
+		Restart:          &state.RestartCommand{FirstUncertain: c.committed.Position.Revision + 1},
+		UnixMicroseconds: c.getUnixMicroseconds(),
+	})
 	return backup{log: c.log[:len(c.log):len(c.log)], image: c.saveCheckpoint(machine, len(c.log))}
 }
 
@@ -118,7 +129,9 @@ func TestUncommittedTailOfABackupReplacesNoWrite(t *testing.T) {
 					primary := s.getCluster(s.orchestrator.getRecord().Transition.To.Primary)
 					old := primary.saveDisksWithTail(tailCount)
 					primary.commitWrites(2)
-					s.runUntil("the standby holds every change", func() bool { return s.target.committed.Position == s.source.committed.Position })
+					s.runUntil("the standby holds every change", func() bool {
+						return s.target.committed.Position == s.source.committed.Position
+					})
 					s.cutPower()
 					s.replaceDisks(primary, old)
 					s.requireLossless()
@@ -144,7 +157,8 @@ func (s *site) followAlertsToDiscard() {
 	s.RunFor(time.Second)
 	for _, alert := range s.listAlerts() {
 		step := core.Step{Action: core.ActionRecover}
-		if _, err := fmt.Sscanf(alert.Next, "cutover recover --discard %d-%d", &step.Discard.First, &step.Discard.Last); err == nil {
+		if _, err := fmt.Sscanf(alert.Next, "cutover recover --discard %d-%d", &step.Discard.First,
+			&step.Discard.Last); err == nil {
 			s.requireStep(step)
 		}
 	}
@@ -171,7 +185,9 @@ func TestFencedPrimaryCanContinueIfItsStandbyFailsBeforeTheTakeover(t *testing.T
 		s.requireSteps(core.ActionSeed)
 		s.replaceDisks(s.source, s.saveDisks(s.source))
 		s.source.restartAll()
-		s.runUntil("the source is fenced", func() bool { return !s.source.committed.Control.ClaimsAuthority(s.source.Name) })
+		s.runUntil("the source is fenced", func() bool {
+			return !s.source.committed.Control.ClaimsAuthority(s.source.Name)
+		})
 		s.target.crashAll()
 		s.closeConnections(s.target)
 		s.requireOverride(s.source)
@@ -220,10 +236,13 @@ func (s *site) restoreSourceWithTail(includesHandover bool) {
 		lastCommands = append(lastCommands, &state.Command{Control: &replication.Command{Transition: promote}})
 	}
 	const tailCount = 1000
-	old, endSequence := s.source.saveDisksWithTail(tailCount, lastCommands...), s.source.committed.Position.Sequence+tailCount
+	old, endSequence := s.source.saveDisksWithTail(tailCount, lastCommands...),
+		s.source.committed.Position.Sequence+tailCount
 	s.requireSteps(core.ActionRun)
-	if (old.image.header.Control.Configuration.Primary == s.target.Name) != includesHandover || s.target.committed.Position.Sequence >= endSequence {
-		failf("the backup has %+v at sequence %d, expected it to end after the target's %+v", old.image.header.Control, endSequence, s.target.committed.Position)
+	if (old.image.header.Control.Configuration.Primary == s.target.Name) != includesHandover ||
+		s.target.committed.Position.Sequence >= endSequence {
+		failf("the backup has %+v at sequence %d, expected it to end after the target's %+v", old.image.header.Control,
+			endSequence, s.target.committed.Position)
 	}
 	s.source.crashAll()
 	s.target.commitWrites(tailCount)
@@ -244,13 +263,16 @@ func TestTailWithAnUncommittedHandoverIsNeverReleased(t *testing.T) {
 }
 
 func TestRestartLoopAfterAForcedRollbackQuarantinesNoTarget(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel() // A slow test starts last, so that a mutation is caught sooner.
 	runSequence(t, func(s *site) {
 		s.upgradeTime = 0
 		s.requireSteps(core.ActionRun)
 		s.RunFor(time.Second)
 		s.source.isolated, s.target.isolated, s.target.hidden = true, true, true
-		s.runUntil("the source has taken over", func() bool { return s.orchestrator.getRecord().Applied && s.source.committed.IsAuthoritative() })
+		s.runUntil("the source has taken over", func() bool {
+			return s.orchestrator.getRecord().Applied && s.source.committed.IsAuthoritative()
+		})
 		for range longRestartCount {
 			s.target.restartQuorum()
 		}

@@ -27,11 +27,13 @@ func (s *site) runFaults() {
 	// Transitions are short, so random times alone would rarely hit one.
 	s.orchestrator.onTransition = func() {
 		if s.drawChance(0.3) {
-			s.Schedule(s.drawDuration(drawElement(s.scheduler, []time.Duration{20 * time.Millisecond, 200 * time.Millisecond})), s.injectFault)
+			s.Schedule(s.drawDuration(drawElement(s.scheduler,
+				[]time.Duration{20 * time.Millisecond, 200 * time.Millisecond})), s.injectFault)
 		}
 	}
 	faultChance := drawElement(s.scheduler, []float64{0.05, 0.15, 0.4})
-	for end := s.Now + faultPeriod + s.drawDuration(faultPeriod); s.Now < end; s.RunFor(s.drawDuration(600 * time.Millisecond)) {
+	for end := s.Now + faultPeriod +
+		s.drawDuration(faultPeriod); s.Now < end; s.RunFor(s.drawDuration(600 * time.Millisecond)) {
 		if s.drawChance(faultChance) {
 			s.injectFault()
 		}
@@ -52,10 +54,15 @@ func (s *site) drawStep() core.Step {
 	case decided.Mode == replication.ModeStandalone:
 		return core.Step{Action: core.ActionSeed}
 	case s.drawChance(0.1):
-		return core.Step{Action: drawElement(s.scheduler, []core.Action{core.ActionCancel, core.ActionRetire, core.ActionPause, core.ActionVerify, core.ActionSeed})}
+		return core.Step{
+			Action: drawElement(s.scheduler, []core.Action{
+				core.ActionCancel, core.ActionRetire, core.ActionPause, core.ActionVerify, core.ActionSeed,
+			}),
+		}
 	}
 	return drawElement(s.scheduler, []core.Step{
-		{Action: core.ActionPromote}, {Action: core.ActionPromote}, {Action: core.ActionPromote}, {Action: core.ActionRun},
+		{Action: core.ActionPromote}, {Action: core.ActionPromote}, {Action: core.ActionPromote},
+		{Action: core.ActionRun},
 		{Action: core.ActionMove, Group: "all"}, {Action: core.ActionMove, Group: groupNames[0]},
 		{Action: core.ActionRollback, Group: "all"}, {Action: core.ActionRollback, Group: groupNames[0]},
 	})
@@ -85,7 +92,8 @@ func (s *site) injectFault() {
 		return
 	}
 	c := drawElement(s.scheduler, []*cluster{s.source, s.target})
-	n, b, duration := drawElement(s.scheduler, c.nodes), drawElement(s.scheduler, s.bridges), s.drawDuration(maxFaultDuration)
+	n, b, duration := drawElement(s.scheduler, c.nodes), drawElement(s.scheduler, s.bridges),
+		s.drawDuration(maxFaultDuration)
 	if s.drawChance(0.2) {
 		duration = s.drawDuration(maxLongFaultDuration)
 	}
@@ -107,12 +115,15 @@ func (s *site) injectFault() {
 		{"link cut", setLink(true), setLink(false)},
 		{"link cut on one side", func() { c.isolated = true }, func() { c.isolated = false }},
 		{"control partition", func() { c.hidden = true }, func() { c.hidden = false }},
-		{"slow control path", func() { c.controlDelay = s.drawDuration(maxControlDelay) }, func() { c.controlDelay = 0 }},
+		{"slow control path", func() {
+			c.controlDelay = s.drawDuration(maxControlDelay)
+		}, func() { c.controlDelay = 0 }},
 		{"bridge crash", b.kill, func() { b.down = false }},
 		{"orchestrator crash", s.orchestrator.kill, s.orchestrator.restart},
 	})
 	s.tracef("fault: %s (%s, %s) for %v", chosen.name, c.Name, n.address, duration)
-	if chosen.start(); chosen.end != nil {
+	chosen.start()
+	if chosen.end != nil {
 		s.Schedule(duration, chosen.end)
 	}
 }

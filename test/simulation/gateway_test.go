@@ -17,10 +17,10 @@ import (
 
 const (
 	gatewayCount = 2
-	// nodeSilenceTimeout and servingTimeout are those of package proxy.
-	nodeSilenceTimeout = 400 * time.Millisecond
-	servingTimeout     = 1500 * time.Millisecond
-	writeBound         = 2 * time.Second
+	// nodeIdleTimeout and servingTimeout are those of package proxy.
+	nodeIdleTimeout = 400 * time.Millisecond
+	servingTimeout  = 1500 * time.Millisecond
+	writeBound      = 2 * time.Second
 	// rebalanceTimeout lets a client try each gateway that it prefers.
 	rebalanceTimeout = 70 * time.Second
 )
@@ -37,9 +37,12 @@ type gateway struct {
 }
 
 func (s *site) addGateway() {
-	g := &gateway{process: process{clock: s.scheduler}, site: s, address: fmt.Sprint("127.0.0.1:", 5000+len(s.gateways))}
+	g := &gateway{
+		process: process{clock: s.scheduler}, site: s, address: fmt.Sprint("127.0.0.1:", 5000+len(s.gateways)),
+	}
 	planned := &s.plan.Sites[0]
-	planned.Gateways = append(slices.Clip(planned.Gateways), plan.Gateway{Name: fmt.Sprint("gateway-", len(s.gateways)), Address: g.address})
+	planned.Gateways = append(slices.Clip(planned.Gateways),
+		plan.Gateway{Name: fmt.Sprint("gateway-", len(s.gateways)), Address: g.address})
 	g.topology, s.gateways = new(planned.DescribeTopology()), append(s.gateways, g)
 	s.runEvery(nodeInterval, func() {
 		if g.canRelay() && slices.ContainsFunc(slices.Concat(s.source.nodes, s.target.nodes), isServing) {
@@ -51,7 +54,7 @@ func (s *site) addGateway() {
 func (g *gateway) canRelay() bool { return !g.down && !g.isPaused && g.cutOffAt == 0 }
 
 func (g *gateway) hasLostNodes() bool {
-	return g.cutOffAt != 0 && g.Now-g.cutOffAt >= nodeSilenceTimeout
+	return g.cutOffAt != 0 && g.Now-g.cutOffAt >= nodeIdleTimeout
 }
 
 func (g *gateway) getState() route.GatewayState {
@@ -106,7 +109,8 @@ func runRoutedSeeds(t *testing.T, seedCount uint64, run func(*site)) map[string]
 func TestRoutedClientsKeepThePromises(t *testing.T) {
 	coverage := runRoutedSeeds(t, (*seedCount+19)/20, func(s *site) {
 		s.runEvery(2*time.Second, func() {
-			if chosen := drawElement(s.scheduler, drawElement(s.scheduler, s.gateways).listFaults()); !s.isHealed && s.drawChance(0.5) {
+			if chosen := drawElement(s.scheduler, drawElement(s.scheduler, s.gateways).listFaults()); !s.isHealed &&
+				s.drawChance(0.5) {
 				chosen.start()
 				s.Schedule(s.drawDuration(maxFaultDuration), chosen.end)
 			}
@@ -133,7 +137,8 @@ func TestFailedGatewayDelaysNoWritePastTheBound(t *testing.T) {
 			chosen.start()
 			s.requireSteps(action)
 			s.requireWrites()
-			if chosen.end(); s.longestWrite > writeBound {
+			chosen.end()
+			if s.longestWrite > writeBound {
 				failf("%s during %s: a write took %v", chosen.name, action, s.longestWrite)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// revisionRecord is one released revision. A jump has no events.
+// revisionRecord is one visible revision. A revision bump has no events.
 type revisionRecord struct {
 	parent kv.Revision
 	events []kv.Event
@@ -18,16 +18,17 @@ type revisionRecord struct {
 
 func isSamePair(a, b kv.KeyValue) bool {
 	return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) &&
-		a.CreateRevision == b.CreateRevision && a.ModRevision == b.ModRevision && a.Version == b.Version && a.Lease == b.Lease
+		a.CreateRevision == b.CreateRevision && a.ModRevision == b.ModRevision && a.Version == b.Version &&
+		a.Lease == b.Lease
 }
 
 func isSameEvent(a, b kv.Event) bool { return a.Type == b.Type && isSamePair(a.KV, b.KV) }
 
-// checkReleased receives what v has released after cursor, as a watch does, and returns the next cursor.
+// checkVisible receives what v has made visible after cursor, as a watch does, and returns the next cursor.
 // Whatever was lost, a revision keeps its events and its predecessor, so no cursor can pass an event unnoticed.
-func (c *checker) checkReleased(v *state.View, cursor kv.Revision) kv.Revision {
-	released := v.GetReleased()
-	for cursor < released.Revision {
+func (c *checker) checkVisible(v *state.View, cursor kv.Revision) kv.Revision {
+	visible := v.GetVisible()
+	for cursor < visible.Revision {
 		revision, record := cursor+1, revisionRecord{parent: cursor}
 		if gaps := v.Keys.GetGaps(cursor); len(gaps) > 0 && gaps[0].From == cursor {
 			revision = gaps[0].To
@@ -39,30 +40,33 @@ func (c *checker) checkReleased(v *state.View, cursor kv.Revision) kv.Revision {
 		if seen, found := c.revisions[revision]; !found {
 			c.addRevision(v.Name, revision, record)
 		} else if seen.parent != cursor || !slices.EqualFunc(seen.events, record.events, isSameEvent) {
-			failf("released state was discarded: cluster %s reuses revision %d:\n%s", v.Name, revision, cmp.Diff(seen.events, record.events))
+			failf("visible state was discarded: cluster %s reuses revision %d:\n%s", v.Name, revision,
+				cmp.Diff(seen.events, record.events))
 		}
 		cursor = revision
 	}
-	if released.Revision >= c.rewoundAt {
-		c.releasedSequence, c.releasedCompaction = max(c.releasedSequence, released.Sequence), max(c.releasedCompaction, v.GetCompaction())
+	if visible.Revision >= c.rewoundAt {
+		c.visibleSequence, c.visibleCompaction = max(c.visibleSequence, visible.Sequence),
+			max(c.visibleCompaction, v.GetCompaction())
 	}
 	return cursor
 }
 
 func (c *checker) addRevision(cluster kv.ClusterName, revision kv.Revision, record revisionRecord) {
-	isJump := len(record.events) == 0
+	isBump := len(record.events) == 0
 	switch {
 	case c.mayRewind && revision < c.head:
-		// A copy that takes over releases its whole tail, together with a jump past c.head.
+		// A copy that takes over releases its whole tail, together with a revision bump past c.head.
 		c.revisions[revision] = record
 		return
-	case isJump && c.mayRewind:
+	case isBump && c.mayRewind:
 		c.tracef("the history continues after revision %d at %d", record.parent, revision)
-		c.mayRewind, c.rewoundAt, c.releasedSequence, c.releasedCompaction = false, revision, 0, 0
+		c.mayRewind, c.rewoundAt, c.visibleSequence, c.visibleCompaction = false, revision, 0, 0
 		c.forgetClients()
 	case c.mayHaveTwoPrimaries:
 	case record.parent != c.head:
-		failf("released state was discarded: cluster %s continues revision %d with %d, but clients saw %d", cluster, record.parent, revision, c.head)
+		failf("visible state was discarded: cluster %s continues revision %d with %d, but clients saw %d", cluster,
+			record.parent, revision, c.head)
 	}
 	if revision < c.head && !c.mayHaveTwoPrimaries {
 		failf("cluster %s releases revision %d after %d", cluster, revision, c.head)
@@ -91,7 +95,8 @@ func (c *checker) listPairs(revision kv.Revision) (pairs []kv.KeyValue) {
 	for ; revision > 1; revision = c.revisions[revision].parent {
 		for _, event := range c.revisions[revision].events {
 			if index, found := slices.BinarySearchFunc(seenKeys, event.KV.Key, bytes.Compare); !found {
-				if seenKeys = slices.Insert(seenKeys, index, event.KV.Key); event.Type == kv.EventPut {
+				seenKeys = slices.Insert(seenKeys, index, event.KV.Key)
+				if event.Type == kv.EventPut {
 					pairs = append(pairs, event.KV)
 				}
 			}

@@ -12,14 +12,16 @@ func TestRestoredPrimaryWaitsWhileItsStandbyIsDown(t *testing.T) {
 	runSequence(t, func(s *site) {
 		s.requireSteps(core.ActionSeed)
 		old := s.saveDisks(s.source)
-		s.runUntil("the target holds every change", func() bool { return s.target.committed.Position == s.source.committed.Position })
+		s.runUntil("the target holds every change", func() bool {
+			return s.target.committed.Position == s.source.committed.Position
+		})
 		s.target.crashAll()
 		s.replaceDisks(s.source, old)
 		s.requireLossless()
 		acknowledged := s.checker.head
 		s.source.restartAll()
 		s.requireNoWrite(6 * time.Second)
-		s.requireAlert(core.AlertUnproven)
+		s.requireAlert(core.AlertUnverified)
 		s.target.restartAll()
 		s.requireOverride(s.target)
 		s.requireHistoryWith(acknowledged)
@@ -72,7 +74,8 @@ func TestOverrideBesideAPartitionedPrimaryIsRefused(t *testing.T) {
 				failf("%+v is decided, expected a refusal", transition)
 			}
 		}
-		if progress, _ := s.orchestrator.state.Sites[siteName].FindProgress(id); progress.Outcome != core.OutcomeRefused {
+		if progress, _ := s.orchestrator.state.Sites[siteName].FindProgress(id); progress.Outcome !=
+			core.OutcomeRefused {
 			failf("the override is %+v, expected a refusal", progress)
 		}
 	})
@@ -82,7 +85,8 @@ func TestOverrideIsDecidedOnlyAfterTheFenceOfAServingPrimary(t *testing.T) {
 	runSequence(t, func(s *site) {
 		s.orchestrator.onTransition = func() {
 			decided := s.orchestrator.getRecord().Transition
-			if decided.Kind == replication.Takeover && decided.To.Primary == s.target.Name && s.source.committed.IsPrimary() {
+			if decided.Kind == replication.Takeover && decided.To.Primary == s.target.Name &&
+				s.source.committed.IsPrimary() {
 				failf("%+v is decided while the source serves", decided)
 			}
 		}
@@ -111,7 +115,9 @@ func (s *site) waitForLockHolder() {
 func TestLossyTakeoverGivesNoLockTwoHolders(t *testing.T) {
 	runSequence(t, func(s *site) {
 		s.loseLockGrant()
-		s.requireStep(core.Step{Action: core.ActionRecover, Primary: s.target.Name, Destroyed: s.source.Name, LongestTTL: longestTTL})
+		s.requireStep(core.Step{
+			Action: core.ActionRecover, Primary: s.target.Name, Destroyed: s.source.Name, LongestTTL: longestTTL,
+		})
 		s.waitForLockHolder()
 	})
 }

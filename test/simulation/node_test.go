@@ -143,12 +143,12 @@ func (n *node) publishView() {
 		n.roleSince = n.Now
 	}
 	if previous == nil || previous.Keys != n.view.Keys || !previous.IsReady() {
-		n.watchCursor = n.view.Keys.SkipGap(n.view.Keys.GetHistoryFloor())
+		n.watchCursor = n.view.Keys.SkipGap(n.view.Keys.GetHistoryLowerBound())
 	}
 	if n.view.IsReady() {
-		n.watchCursor = n.checker.checkReleased(n.view, n.watchCursor)
+		n.watchCursor = n.checker.checkVisible(n.view, n.watchCursor)
 		if n.appliedCount > n.erasedIndex || n.erasedIndex == 0 {
-			n.releasedRevision = max(n.releasedRevision, n.view.GetReleased().Revision)
+			n.visibleRevision = max(n.visibleRevision, n.view.GetVisible().Revision)
 		}
 	}
 	n.resumeWaiters()
@@ -156,7 +156,8 @@ func (n *node) publishView() {
 
 func (n *node) updatePeer(update func(*state.PeerState)) {
 	before := n.peerState
-	if update(&n.peerState); n.peerState != before {
+	update(&n.peerState)
+	if n.peerState != before {
 		n.publishView()
 	}
 }
@@ -223,7 +224,8 @@ func (n *node) runPeriodicTasks() {
 		n.needsRestart = false
 		n.commit(&state.Command{Restart: &state.RestartCommand{}, UnixMicroseconds: n.getUnixMicroseconds()})
 	}
-	if control := &n.view.Control; control.CanResumeAlone(n.Name) && n.Now-n.roleSince >= replication.StandaloneResumeDelay {
+	if control := &n.view.Control; control.CanResumeAlone(n.Name) &&
+		n.Now-n.roleSince >= replication.StandaloneResumeDelay {
 		n.propose(&state.Command{Control: &replication.Command{Resume: control.Restart.ID}, Token: aloneToken})
 	}
 	if n.isAvailable() && (n.recovering || n.stalledUntil != 0 && n.Now >= n.stalledUntil) {
@@ -234,10 +236,12 @@ func (n *node) runPeriodicTasks() {
 	if n.view.Control.Link.State != replication.LinkNone {
 		n.confirmWithPeer(func(*replication.Confirmation) {})
 	}
-	if acknowledgement := n.acknowledgementLogger.GetAcknowledgementToLog(n.view, n.isLeader()); acknowledgement != nil {
+	if acknowledgement := n.acknowledgementLogger.GetAcknowledgementToLog(n.view,
+		n.isLeader()); acknowledgement != nil {
 		n.propose(&state.Command{Acknowledge: acknowledgement})
 	}
-	if control := &n.view.Control; n.Now >= n.upgradeTime && n.isLeader() && n.view.IsPrimary() && control.GetFeatureVersion() < version.Current {
+	if control := &n.view.Control; n.Now >= n.upgradeTime && n.isLeader() && n.view.IsPrimary() &&
+		control.GetFeatureVersion() < version.Current {
 		n.propose(&state.Command{Upgrade: &state.Upgrade{Version: version.Current, SeedID: control.Link.SeedID}})
 	}
 	n.tickLeaseClock()
@@ -247,7 +251,8 @@ func (n *node) runPeriodicTasks() {
 	if n.drawChance(0.02) {
 		n.checkpoint = n.saveCheckpoint(n.machine, n.appliedCount)
 	}
-	n.verdict = n.health.Check(n.GetTime(), n.view, serving.Condition{HasLeader: n.isAvailable(), IsBehind: n.recovering, BulkAge: time.Hour})
+	n.verdict = n.health.Check(n.GetTime(), n.view,
+		serving.Condition{HasLeader: n.isAvailable(), IsBehind: n.recovering, BulkAge: time.Hour})
 	n.status, n.statusAt = n.buildStatus(), n.Now
 }
 
@@ -266,8 +271,9 @@ func (n *node) tickLeaseClock() {
 	deadline := n.Now + callTimeout
 	n.tickDeadline = deadline
 	n.commitCommand(deadline, &state.Command{Tick: &tick}, func(result state.Result) {
-		n.waitUntilReleased(deadline, result, func(released bool) {
-			if n.tickDeadline = 0; released && result.Error == nil {
+		n.waitUntilVisible(deadline, result, func(visible bool) {
+			n.tickDeadline = 0
+			if visible && result.Error == nil {
 				n.ticker.RecordApplied(tick, proposedAt)
 			}
 		})

@@ -60,7 +60,9 @@ func (o *orchestrator) getRecord() core.Record { return o.state.Sites[siteName].
 
 func (o *orchestrator) submit(step core.Step) core.OperationID {
 	o.submissionCount++
-	submission := core.Submission{ID: core.OperationID(fmt.Sprint(o.submissionCount)), Plan: o.plan, Sites: []string{siteName}, Step: step}
+	submission := core.Submission{
+		ID: core.OperationID(fmt.Sprint(o.submissionCount)), Plan: o.plan, Sites: []string{siteName}, Step: step,
+	}
 	o.tracef("operator: %s", step)
 	var err error
 	o.state, err = o.state.Apply(core.Entry{Submission: &submission})
@@ -76,7 +78,9 @@ func (o *orchestrator) observe() (observation core.Observation) {
 		}
 		observation[role] = make([]core.NodeView, nodeCount)
 		for index, status := range observer.statuses {
-			observation[role][index] = core.NodeView{Address: observer.cluster.Endpoints[index], Status: status, Age: o.Now - observer.takenAt[index]}
+			observation[role][index] = core.NodeView{
+				Address: observer.cluster.Endpoints[index], Status: status, Age: o.Now - observer.takenAt[index],
+			}
 		}
 	}
 	return observation
@@ -92,7 +96,8 @@ func (o *orchestrator) runTick() {
 		o.uncommittedCount++
 		logSerial := o.logSerial
 		o.Schedule(o.drawLatency(), func() {
-			if o.uncommittedCount--; logSerial == o.logSerial {
+			o.uncommittedCount--
+			if logSerial == o.logSerial {
 				o.commitDecision(decision)
 			}
 		})
@@ -175,13 +180,17 @@ func (c *cluster) delayControlMessage(send func()) {
 }
 
 func (n *node) scan(revision kv.Revision, reply func(core.Result)) {
-	n.waitUntil(n.Now+callTimeout, func() bool { return n.view.IsReady() && n.view.GetReleased().Revision >= revision }, func() {
+	n.waitUntil(n.Now+callTimeout, func() bool {
+		return n.view.IsReady() && n.view.GetVisible().Revision >= revision
+	}, func() {
 		pairs, _, err := n.view.Keys.ScanKeys(revision, nil, 1<<20)
 		if err != nil {
 			reply(core.Result{Err: err})
 			return
 		}
-		result := &replication.ScanResult{KeyCount: int64(len(pairs)), BucketHashes: make([]uint64, replication.ScanBucketCount)}
+		result := &replication.ScanResult{
+			KeyCount: int64(len(pairs)), BucketHashes: make([]uint64, replication.ScanBucketCount),
+		}
 		for index := range pairs {
 			result.BucketHashes[0] += mvcc.HashKeyValue(&pairs[index])
 		}

@@ -13,7 +13,8 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// quarantineSource lets a restored source fork, and then continues from the target. It returns the revision of the fork.
+// quarantineSource lets a restored source fork, and then continues from the target. It returns the revision of the
+// fork.
 func (s *site) quarantineSource() kv.Revision {
 	s.requireSteps(core.ActionSeed)
 	old := s.saveDisks(s.source)
@@ -35,10 +36,13 @@ func TestOverrideOfAForkNamesARevisionThatBothClustersHold(t *testing.T) {
 		forkRevision, o := s.quarantineSource(), s.orchestrator
 		s.target.crashAll()
 		s.RunFor(time.Second)
-		view := core.OrchestratorView{HasLeader: true, Orchestration: o.state.Sites[siteName].DescribeOrchestration(o.progress)}
+		view := core.OrchestratorView{
+			HasLeader: true, Orchestration: o.state.Sites[siteName].DescribeOrchestration(o.progress),
+		}
 		next := core.DescribeSite(s.plan.Sites[0], s.plan.Settings, o.observe(), view).Next
 		named, err := strconv.ParseInt(regexp.MustCompile(`after revision (\d+)`).FindStringSubmatch(next)[1], 10, 64)
-		if requireNoError(err, "parse the revision"); kv.Revision(named) > forkRevision {
+		requireNoError(err, "parse the revision")
+		if kv.Revision(named) > forkRevision {
 			failf("next is %q, but the source lacks the target's writes after revision %d", next, forkRevision)
 		}
 	})
@@ -49,7 +53,8 @@ func TestRetireIsRefusedWhileTheSourceIsQuarantined(t *testing.T) {
 		s.quarantineSource()
 		id := s.orchestrator.submit(core.Step{Action: core.ActionRetire})
 		s.RunFor(10 * time.Second)
-		if progress, _ := s.orchestrator.state.Sites[siteName].FindProgress(id); progress.Outcome != core.OutcomeRefused {
+		if progress, _ := s.orchestrator.state.Sites[siteName].FindProgress(id); progress.Outcome !=
+			core.OutcomeRefused {
 			failf("the retire is %+v, expected a refusal", progress)
 		}
 	})
@@ -79,7 +84,7 @@ func TestSeedNumberDoesNotReturnAfterEveryGroupForgotIt(t *testing.T) {
 	})
 }
 
-// restoreWithEarlierClock restores the source from before a jump, with its clock an hour behind.
+// restoreWithEarlierClock restores the source from before a revision bump, with its clock an hour behind.
 func (s *site) restoreWithEarlierClock() {
 	old := s.saveDisks(s.source)
 	s.source.restartQuorum()
@@ -89,7 +94,9 @@ func (s *site) restoreWithEarlierClock() {
 	s.orchestrator.forgetWatermark()
 	s.source.restartAll()
 	seen := s.checker.head
-	s.runUntil("the source has resumed", func() bool { return !s.source.needsRestart && s.source.committed.IsPrimary() })
+	s.runUntil("the source has resumed", func() bool {
+		return !s.source.needsRestart && s.source.committed.IsPrimary()
+	})
 	if revision := s.source.committed.Position.Revision; revision <= seen {
 		failf("stale reply: the source continues at revision %d, but clients saw %d", revision, seen)
 	}

@@ -13,12 +13,15 @@ func TestRefusedStepsDelayNoRecovery(t *testing.T) {
 }
 
 func TestRepeatedPausesAndResumesDelayNoRecovery(t *testing.T) {
-	for _, actions := range [][]core.Action{{core.ActionPause}, {core.ActionResume}, {core.ActionResume, core.ActionPause}} {
+	for _, actions := range [][]core.Action{
+		{core.ActionPause}, {core.ActionResume}, {core.ActionResume, core.ActionPause},
+	} {
 		t.Run(fmt.Sprint(actions), func(t *testing.T) { runSequence(t, newRecoveryWithRepeatedStep(actions...)) })
 	}
 }
 
-// newRecoveryWithRepeatedStep returns a sequence that restarts both clusters of a paused site, and submits actions every 50 ms until writes resume.
+// newRecoveryWithRepeatedStep returns a sequence that restarts both clusters of a paused site, and submits actions
+// every 50 ms until writes resume.
 func newRecoveryWithRepeatedStep(actions ...core.Action) func(*site) {
 	return func(s *site) {
 		s.requireSteps(core.ActionSeed, core.ActionPromote, core.ActionPause)
@@ -27,7 +30,7 @@ func newRecoveryWithRepeatedStep(actions ...core.Action) func(*site) {
 		s.heal()
 		s.source.controlDelay, s.target.controlDelay = 50*time.Millisecond, 50*time.Millisecond
 		head := s.checker.head
-		s.runUntil("a revision was released", func() bool {
+		s.runUntil("a revision was visible", func() bool {
 			for _, action := range actions {
 				s.orchestrator.submit(core.Step{Action: action})
 			}

@@ -24,7 +24,10 @@ type call struct {
 }
 
 func (n *node) startCall(request *kv.Request, senderEpoch replication.Epoch, reply func(*kv.Response, *kv.Error)) {
-	n.beginAttempt(&call{Attempt: serving.Attempt{Request: request, SenderEpoch: senderEpoch}, deadline: n.Now + callTimeout, reply: reply})
+	n.beginAttempt(&call{
+		Attempt: serving.Attempt{Request: request, SenderEpoch: senderEpoch}, deadline: n.Now + callTimeout,
+		reply: reply,
+	})
 }
 
 func (n *node) beginAttempt(c *call) {
@@ -44,7 +47,10 @@ func (n *node) takeStep(c *call, step serving.Step) {
 	endStep := func() {
 		if !isDone {
 			isDone = true
-			n.takeStep(c, c.Continue(serving.Outcome{View: n.view, HasRoleChanged: n.roleSerial != c.roleSerial, Confirmation: confirmation}))
+			n.takeStep(c,
+				c.Continue(serving.Outcome{
+					View: n.view, HasRoleChanged: n.roleSerial != c.roleSerial, Confirmation: confirmation,
+				}))
 		}
 	}
 	waitForRoleOr := func(condition func() bool, resume func()) {
@@ -52,7 +58,9 @@ func (n *node) takeStep(c *call, step serving.Step) {
 		if step.Timeout != 0 {
 			n.startTimer(step.Timeout, n.resumeWaiters)
 		}
-		n.waitUntil(c.deadline, func() bool { return n.roleSerial != c.roleSerial || step.Timeout != 0 && n.Now >= end || condition() }, resume)
+		n.waitUntil(c.deadline, func() bool {
+			return n.roleSerial != c.roleSerial || step.Timeout != 0 && n.Now >= end || condition()
+		}, resume)
 	}
 	reply := func(response *kv.Response, err *kv.Error) {
 		if err != nil && err.Code == kv.CodeRefused {
@@ -77,19 +85,21 @@ func (n *node) takeStep(c *call, step serving.Step) {
 		} else {
 			n.passReadBarrier(c.deadline, waitForConfirmation)
 		}
-	case serving.AwaitRelease:
-		waitForRoleOr(func() bool { return n.view.GetReleased().Sequence >= step.Sequence }, endStep)
+	case serving.AwaitVisibility:
+		waitForRoleOr(func() bool { return n.view.GetVisible().Sequence >= step.Sequence }, endStep)
 	case serving.Propose:
 		if c.writes != nil {
 			n.proposeBatch(c, reply)
 			return
 		}
-		n.commitCommand(c.deadline, &state.Command{Request: c.Request}, func(result state.Result) { n.replyWhenReleased(c, result, reply) })
+		n.commitCommand(c.deadline, &state.Command{Request: c.Request}, func(result state.Result) {
+			n.replyWhenVisible(c, result, reply)
+		})
 	case serving.Forward:
 		n.forward(c.Request, reply)
 		waitForRoleOr(func() bool { return isDone }, endStep)
 	case serving.Read:
-		n.readReleased(c)
+		n.readVisible(c)
 	case serving.Fail:
 		c.reply(nil, step.Error)
 	case serving.Retry:
@@ -144,14 +154,14 @@ func (n *node) confirmWithPeer(resume func(*replication.Confirmation)) {
 	})
 }
 
-// replyWhenReleased replies with kv.ErrRefused if result is abandoned.
-func (n *node) replyWhenReleased(c *call, result state.Result, reply func(*kv.Response, *kv.Error)) {
+// replyWhenVisible replies with kv.ErrRefused if result is abandoned.
+func (n *node) replyWhenVisible(c *call, result state.Result, reply func(*kv.Response, *kv.Error)) {
 	if result.Error != nil && result.Error.Code == kv.CodeRefused {
 		reply(nil, result.Error)
 		return
 	}
-	n.waitUntilReleased(c.deadline, result, func(released bool) {
-		if released {
+	n.waitUntilVisible(c.deadline, result, func(visible bool) {
+		if visible {
 			reply(result.Response, result.Error)
 		} else {
 			reply(nil, kv.ErrRefused)
@@ -159,15 +169,15 @@ func (n *node) replyWhenReleased(c *call, result state.Result, reply func(*kv.Re
 	})
 }
 
-func (n *node) waitUntilReleased(deadline time.Duration, result state.Result, resume func(released bool)) {
-	var release state.Release
+func (n *node) waitUntilVisible(deadline time.Duration, result state.Result, resume func(visible bool)) {
+	var release state.Visibility
 	n.waitUntil(deadline, func() bool {
-		release = n.view.GetRelease(result)
-		return release != state.ReleasePending
-	}, func() { resume(release == state.ReleaseDone) })
+		release = n.view.GetVisibility(result)
+		return release != state.VisibilityPending
+	}, func() { resume(release == state.VisibilityDone) })
 }
 
-func (n *node) readReleased(c *call) {
+func (n *node) readVisible(c *call) {
 	inspect := c.Request.InspectLease
 	if inspect == nil {
 		response, err := n.view.Read(c.Request, nil)
@@ -175,13 +185,14 @@ func (n *node) readReleased(c *call) {
 		return
 	}
 	response := &kv.Response{Revision: n.view.Position.Revision, Leases: []kv.Lease{n.machine.InspectLease(inspect)}}
-	n.waitUntilReleased(c.deadline, state.Result{Sequence: n.view.Position.Sequence, Origin: n.view.Local.Origin}, func(released bool) {
-		if released {
-			c.reply(response, nil)
-		} else {
-			n.beginAttempt(c)
-		}
-	})
+	n.waitUntilVisible(c.deadline, state.Result{Sequence: n.view.Position.Sequence, Origin: n.view.Local.Origin},
+		func(visible bool) {
+			if visible {
+				c.reply(response, nil)
+			} else {
+				n.beginAttempt(c)
+			}
+		})
 }
 
 func (n *node) execute(command *replication.Command, reply func(*kv.Error)) {
@@ -190,7 +201,10 @@ func (n *node) execute(command *replication.Command, reply func(*kv.Error)) {
 		if n.Now < n.upgradeTime {
 			supported = version.Version3
 		}
-		logged := &state.Command{Control: command, Upgrade: state.GetControlUpgrade(command, supported), UnixMicroseconds: n.getUnixMicroseconds()}
+		logged := &state.Command{
+			Control: command, Upgrade: state.GetControlUpgrade(command, supported),
+			UnixMicroseconds: n.getUnixMicroseconds(),
+		}
 		n.commitCommand(n.Now+callTimeout, logged, func(result state.Result) { reply(result.Error) })
 	}
 	v := n.view

@@ -15,7 +15,7 @@ import (
 )
 
 // runRestore models `cutover restore` on c, while the other cluster is stopped. A takeover gives the image its
-// jump, its branch and its lock delay. Package backup tests the real image, which also drops the history.
+// revision bump, its branch and its lock delay. Package backup tests the real image, which also drops the history.
 func (s *site) runRestore(c *cluster, taken backup) {
 	role := replication.Epoch(slices.Index([]*cluster{s.source, s.target}, c))
 	// The simulated clock precedes the origin of override epochs, so the highest decided epoch stands for it.
@@ -24,17 +24,26 @@ func (s *site) runRestore(c *cluster, taken backup) {
 		highest = max(highest, configuration.Epoch)
 	}
 	to := replication.Configuration{Epoch: replication.GetOverrideEpoch(s.GetTime(), highest, role), Primary: c.Name}
-	takeover := &replication.Command{Transition: &replication.Transition{Kind: replication.Takeover, To: to, LongestTTL: longestTTL}}
+	takeover := &replication.Command{
+		Transition: &replication.Transition{Kind: replication.Takeover, To: to, LongestTTL: longestTTL},
+	}
 	machine := taken.image.load(c)
-	result := machine.Apply(&state.Command{Control: takeover, Upgrade: state.GetControlUpgrade(takeover, version.Current), UnixMicroseconds: c.getUnixMicroseconds()})
+	result := machine.Apply(&state.Command{
+		Control: takeover, Upgrade: state.GetControlUpgrade(takeover, version.Current),
+		UnixMicroseconds: c.getUnixMicroseconds(),
+	})
 	if result.Error != nil {
 		failf("build the restored image: %v", result.Error)
 	}
 	image := c.saveCheckpoint(machine, 0)
 	control := &image.header.Control
-	control.Link = replication.Link{SeedID: replication.SeedID(s.GetTime().UnixMilli()), Keyspace: control.Link.Keyspace}
-	control.Ballot, control.LastStep, control.Comparison = 0, replication.StepStamp{}, replication.Comparison{}
-	control.Restore = replication.RestoreRecord{UnixMicroseconds: c.getUnixMicroseconds(), BackupRevision: taken.image.header.Position.Revision}
+	control.Link = replication.Link{
+		SeedID: replication.SeedID(s.GetTime().UnixMilli()), Keyspace: control.Link.Keyspace,
+	}
+	control.Generation, control.LastStep, control.Comparison = 0, replication.StepSummary{}, replication.Comparison{}
+	control.Restore = replication.RestoreRecord{
+		UnixMicroseconds: c.getUnixMicroseconds(), BackupRevision: taken.image.header.Position.Revision,
+	}
 
 	s.checker.decided[to] = true
 	s.checker.allowRewind()
@@ -48,7 +57,7 @@ func (s *site) runRestore(c *cluster, taken backup) {
 
 // restoreAfterDestruction restores c from one of its backups, and destroys the other cluster.
 func (s *site) restoreAfterDestruction(c *cluster) {
-	if taken := drawBackup(s.scheduler, c.backups); s.allowsLoss && taken.isReleased {
+	if taken := drawBackup(s.scheduler, c.backups); s.allowsLoss && taken.isVisible {
 		c.peer.crashAll()
 		s.runRestore(c, taken)
 		s.replaceDisks(c.peer, backup{})
@@ -58,13 +67,13 @@ func (s *site) restoreAfterDestruction(c *cluster) {
 
 func (s *site) saveReleasedBackup(c *cluster) backup {
 	for {
-		if taken := s.saveDisks(c); taken.isReleased {
+		if taken := s.saveDisks(c); taken.isVisible {
 			return taken
 		}
 	}
 }
 
-func TestRestoreIsAdoptedInEveryPhase(t *testing.T) {
+func TestRestoreIsReconciledInEveryPhase(t *testing.T) {
 	for phase, steps := range map[string][]core.Action{
 		"async": {core.ActionSeed}, "sync": {core.ActionRun}, "retired": {core.ActionRun, core.ActionRetire},
 		"cancelled": {core.ActionSeed, core.ActionCancel},
@@ -83,7 +92,8 @@ func TestRestoreIsAdoptedInEveryPhase(t *testing.T) {
 	}
 }
 
-// checkRestoreKeepsTheOtherCopy restores c, and then starts the other cluster, which the operator has declared destroyed.
+// checkRestoreKeepsTheOtherCopy restores c, and then starts the other cluster, which the operator has declared
+// destroyed.
 func (s *site) checkRestoreKeepsTheOtherCopy(c *cluster, taken backup) {
 	c.peer.leader.applyThrough(len(c.peer.log)) // Otherwise its replay would be the first to release the last entries.
 	c.peer.crashAll()
@@ -92,17 +102,22 @@ func (s *site) checkRestoreKeepsTheOtherCopy(c *cluster, taken backup) {
 	held := c.peer.committed.Position
 	s.runRestore(c, taken)
 	s.requireWrites()
-	s.runUntil("the restore was adopted", func() bool { return strings.HasPrefix(s.orchestrator.getRecord().LastRecovery, "restore at epoch") })
+	s.runUntil("the restore was reconciled", func() bool {
+		return strings.HasPrefix(s.orchestrator.getRecord().LastRecovery, "restore at epoch")
+	})
 	c.peer.restartAll()
 	s.orchestrator.submit(core.Step{Action: core.ActionSeed})
 	s.RunFor(5 * time.Second)
 	s.requireAlert(core.AlertQuarantined)
 	control := &c.peer.committed.Control
-	if kept := c.peer.leader.status.GetCopy().History.Position; control.Phase != replication.PhaseFenced || kept != held {
+	if kept := c.peer.leader.status.GetCopy().History.Position; control.Phase != replication.PhaseFenced ||
+		kept != held {
 		failf("cluster %s is %s at %+v, expected fenced at %+v", c.peer.Name, control.Phase, kept, held)
 	}
 	audit := s.orchestrator.state.Sites[siteName].Audit
-	if !slices.ContainsFunc(audit, func(record core.AuditRecord) bool { return strings.Contains(record.Message, "was restored at") }) {
+	if !slices.ContainsFunc(audit, func(record core.AuditRecord) bool {
+		return strings.Contains(record.Message, "was restored at")
+	}) {
 		failf("the audit log is %+v, expected the restore", audit)
 	}
 }

@@ -19,14 +19,14 @@ type backup struct {
 	log    []logEntry
 	image  *storedImage
 	staged [nodeCount]stagedSeed
-	// isReleased is true if `cutover backup` could have written image.
-	isReleased bool
+	// isVisible is true if `cutover backup` could have written image.
+	isVisible bool
 }
 
 func (c *cluster) takeBackup() {
 	if n := drawElement(c.scheduler, c.nodes); !n.down && !n.recovering {
 		taken := backup{log: slices.Clip(c.log[:n.appliedCount]), image: n.saveCheckpoint(n.machine, n.appliedCount)}
-		taken.isReleased = n.view.IsReady() && n.view.GetReleased() == n.view.Position
+		taken.isVisible = n.view.IsReady() && n.view.GetVisible() == n.view.Position
 		for index, member := range c.nodes {
 			// A node stages a seed only after its checkpoint holds that seed's beginning.
 			if progress := member.staged.progress; progress.Complete && progress.SeedID <= n.view.Control.Link.SeedID {
@@ -53,13 +53,15 @@ func (s *site) replaceDisks(c *cluster, restored backup) {
 		return
 	}
 	c.crashAll()
-	c.log, c.startsAsPrimary, c.isRestored, c.releasedRevision, c.erasedIndex = restored.log, false, true, 0, 0
+	c.log, c.startsAsPrimary, c.isRestored, c.visibleRevision, c.erasedIndex = restored.log, false, true, 0, 0
 	action := "wiped"
-	if c.reference = c.newMachine(); restored.image != nil {
+	c.reference = c.newMachine()
+	if restored.image != nil {
 		action, c.reference = "restored", restored.image.load(c)
 	}
 	c.refreshCommitted()
-	s.checker.forgetEpochsAfter(max(c.committed.Control.Configuration.Epoch, c.peer.committed.Control.Configuration.Epoch))
+	s.checker.forgetEpochsAfter(max(c.committed.Control.Configuration.Epoch,
+		c.peer.committed.Control.Configuration.Epoch))
 	for index, n := range c.nodes {
 		n.checkpoint, n.staged = restored.image, restored.staged[index]
 	}
@@ -83,14 +85,17 @@ func (s *site) canLose(c *cluster) bool {
 	// A primary that has merely restarted still holds every write.
 	isPeerIntact := peer.IsReady() || peer.Control.ClaimsAuthority(c.peer.Name)
 	switch {
-	case s.orchestrator.uncommittedCount > 0 || transition.To.Epoch == 0 || record.IsUnproven || !isPeerIntact || c.peer.isRestored || s.checker.mayRewind:
+	case s.orchestrator.uncommittedCount > 0 || transition.To.Epoch == 0 || record.IsUnverified || !isPeerIntact ||
+		c.peer.isRestored || s.checker.mayRewind:
 		return false
 	case c == s.source:
-		return transition.To.Primary == s.target.Name && record.Applied && peer.IsPrimary() && peer.Control.Configuration == transition.To
+		return transition.To.Primary == s.target.Name && record.Applied && peer.IsPrimary() &&
+			peer.Control.Configuration == transition.To
 	case transition.To.Primary != c.Name:
 		return true
 	}
-	return transition.To.Mode == replication.ModeSync && (transition.Kind == replication.Promote || peer.Control.Configuration == transition.To)
+	return transition.To.Mode == replication.ModeSync &&
+		(transition.Kind == replication.Promote || peer.Control.Configuration == transition.To)
 }
 
 // replaceLog stops the orchestrator and gives it restored as its log.
@@ -103,7 +108,7 @@ func (o *orchestrator) replaceLog(action string, restored core.State) {
 	o.stopQuorum()
 }
 
-// stopQuorum stops the orchestrator as a whole, so that no replica vouches for its log.
+// stopQuorum stops the orchestrator as a whole, so that no replica verifies its log.
 func (o *orchestrator) stopQuorum() {
 	o.kill()
 	o.state, _ = o.state.Apply(core.Entry{Restart: true}) // A restart cannot fail.
@@ -113,7 +118,8 @@ var overridePattern = regexp.MustCompile(`cutover recover --(?:primary (\w+)(?: 
 
 func (s *site) followAlertsUntilQuiet() {
 	const quietDuration = 6 * time.Second
-	for deadline, quietSince := s.Now+3*progressTimeout, s.Now; s.Now-quietSince < quietDuration; s.RunFor(time.Second) {
+	for deadline, quietSince := s.Now+3*progressTimeout,
+		s.Now; s.Now-quietSince < quietDuration; s.RunFor(time.Second) {
 		if s.followAlerts() {
 			quietSince = s.Now
 		}
@@ -138,7 +144,9 @@ func (s *site) followAlerts() bool {
 		if s.drawChance(0.2) {
 			match = matches[len(matches)-1]
 		}
-		step := core.Step{Action: core.ActionRecover, Primary: kv.ClusterName(match[1]), Destroyed: kv.ClusterName(match[2])}
+		step := core.Step{
+			Action: core.ActionRecover, Primary: kv.ClusterName(match[1]), Destroyed: kv.ClusterName(match[2]),
+		}
 		if step.Primary == "" {
 			_, err := fmt.Sscanf(match[3], "%d-%d", &step.Discard.First, &step.Discard.Last)
 			requireNoError(err, "parse an alert's revisions")
@@ -154,7 +162,9 @@ func (s *site) followAlerts() bool {
 
 func (s *site) listAlerts() []core.Alert {
 	o := s.orchestrator
-	view := core.OrchestratorView{HasLeader: true, Orchestration: o.state.Sites[siteName].DescribeOrchestration(o.progress)}
+	view := core.OrchestratorView{
+		HasLeader: true, Orchestration: o.state.Sites[siteName].DescribeOrchestration(o.progress),
+	}
 	return core.DescribeSite(s.plan.Sites[0], s.plan.Settings, o.observe(), view).Alerts
 }
 

@@ -54,7 +54,9 @@ func newRouting(c *client, index int) *routing {
 	case c.Now == 0:
 		clusters = clusters[:1]
 	}
-	r := &routing{client: c, router: route.New(slices.Repeat([]int{nodeCount}, len(clusters)), uint64(c.id)), stepAt: c.GetTime()}
+	r := &routing{
+		client: c, router: route.New(slices.Repeat([]int{nodeCount}, len(clusters)), uint64(c.id)), stepAt: c.GetTime(),
+	}
 	r.router.SetAddresses(clusters, gateways, index == 1)
 	return r
 }
@@ -101,7 +103,8 @@ func (r *routing) pollGateway(connection *gatewayConnection) {
 
 // isConnected reports whether messages pass between the client and the node.
 func (s *routedSession) isConnected() bool {
-	return !s.isClosed && !s.node.down && s.node.incarnation == s.incarnation && (s.via == nil || s.via.gateway.canRelay())
+	return !s.isClosed && !s.node.down && s.node.incarnation == s.incarnation &&
+		(s.via == nil || s.via.gateway.canRelay())
 }
 
 func (r *routing) pollSession(s *routedSession) {
@@ -117,7 +120,9 @@ func (r *routing) pollSession(s *routedSession) {
 		s.isPinged = false
 		r.router.HandlePong(s.id, now)
 	}
-	notice := serving.GetNoticeInputs(n.view, func() replication.InstanceID { return 0 }, n.recovering, n.verdict).GetNotice(&s.hello)
+	notice := serving.GetNoticeInputs(n.view, func() replication.InstanceID {
+		return 0
+	}, n.recovering, n.verdict).GetNotice(&s.hello)
 	interval := route.IdleInterval
 	if s.isActive {
 		interval = kv.ActiveHeartbeatInterval
@@ -198,7 +203,9 @@ func (r *routing) executeAction(action route.Action) {
 	c := r.client
 	switch s := r.findSession(action.Session); action.Kind {
 	case route.Dial:
-		s = &routedSession{id: action.Session, hello: kv.Hello{Client: c.id, Group: c.group, Topology: r.router.GetTopologyCursor()}}
+		s = &routedSession{
+			id: action.Session, hello: kv.Hello{Client: c.id, Group: c.group, Topology: r.router.GetTopologyCursor()},
+		}
 		for _, n := range slices.Concat(c.source.nodes, c.target.nodes) {
 			if n.address == action.Target.Address {
 				s.node, s.incarnation = n, n.incarnation
@@ -211,11 +218,16 @@ func (r *routing) executeAction(action route.Action) {
 		}
 		r.sessions = append(r.sessions, s)
 	case route.DialGateway:
-		g := c.gateways[slices.IndexFunc(c.gateways, func(g *gateway) bool { return g.address == action.Target.Address })]
-		r.connections = append(r.connections, &gatewayConnection{id: action.Gateway, gateway: g, incarnation: g.incarnation})
+		g := c.gateways[slices.IndexFunc(c.gateways, func(g *gateway) bool {
+			return g.address == action.Target.Address
+		})]
+		r.connections = append(r.connections,
+			&gatewayConnection{id: action.Gateway, gateway: g, incarnation: g.incarnation})
 	case route.ActivateGateway:
 		// pollGateway delivers a state that differs.
-		index := slices.IndexFunc(r.connections, func(connection *gatewayConnection) bool { return connection.id == action.Gateway })
+		index := slices.IndexFunc(r.connections, func(connection *gatewayConnection) bool {
+			return connection.id == action.Gateway
+		})
 		r.connections[index].state = route.GatewayState{}
 	case route.CloseGateway:
 		r.removeConnection(action.Gateway)

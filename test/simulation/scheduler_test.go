@@ -51,7 +51,8 @@ func (s *scheduler) runEvery(interval time.Duration, task func()) {
 // drawLatency returns the delay of one message. Messages overtake each other.
 func (s *scheduler) drawLatency() time.Duration {
 	if s.drawChance(s.faultRate) {
-		return s.drawDuration(drawElement(s, []time.Duration{50 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second}))
+		return s.drawDuration(drawElement(s,
+			[]time.Duration{50 * time.Millisecond, 500 * time.Millisecond, 5 * time.Second}))
 	}
 	return s.drawDuration(5 * time.Millisecond)
 }

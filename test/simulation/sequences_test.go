@@ -60,8 +60,9 @@ func (s *site) requireLossless() { s.checker.hasLoss, s.checker.mayRewind = fals
 func (s *site) requireNoWrite(duration time.Duration) {
 	s.RunFor(time.Second)
 	head := s.checker.head
-	if s.RunFor(duration); s.checker.head != head {
-		failf("revision %d was released, expected none after %d", s.checker.head, head)
+	s.RunFor(duration)
+	if s.checker.head != head {
+		failf("revision %d was visible, expected none after %d", s.checker.head, head)
 	}
 }
 
@@ -85,7 +86,7 @@ func TestRestoredSourceWaitsForTheIntactTarget(t *testing.T) {
 		s.target.crashAll()
 		s.source.restartAll()
 		s.requireNoWrite(6 * time.Second)
-		s.requireAlert(core.AlertUnproven)
+		s.requireAlert(core.AlertUnverified)
 	})
 }
 
@@ -95,20 +96,23 @@ func TestSourceRestoredFromBeforeAForcedRollbackWaitsForTheTarget(t *testing.T) 
 		old := s.saveDisks(s.source)
 		s.target.crashAll()
 		acknowledged := s.checker.head
-		s.runUntil("the source has taken over", func() bool { return s.orchestrator.getRecord().Applied && s.source.committed.IsAuthoritative() })
+		s.runUntil("the source has taken over", func() bool {
+			return s.orchestrator.getRecord().Applied && s.source.committed.IsAuthoritative()
+		})
 		s.replaceDisks(s.source, old)
 		s.source.restartAll()
 		s.requireNoWrite(6 * time.Second)
-		s.requireAlert(core.AlertUnproven)
+		s.requireAlert(core.AlertUnverified)
 		s.target.restartAll()
 		s.requireOverride(s.target)
-		if s.requireWrites(); !s.checker.isAncestor(acknowledged, s.checker.head) {
+		s.requireWrites()
+		if !s.checker.isAncestor(acknowledged, s.checker.head) {
 			failf("revision %d, which was acknowledged in sync mode, is lost", acknowledged)
 		}
 	})
 }
 
-func TestDetachJumpsPastAForcedRollbackThatEveryoneForgot(t *testing.T) {
+func TestDetachBumpsPastAForcedRollbackThatEveryoneForgot(t *testing.T) {
 	runSequence(t, func(s *site) {
 		s.requireSteps(core.ActionRun)
 		o, old := s.orchestrator, s.orchestrator.state
@@ -121,7 +125,7 @@ func TestDetachJumpsPastAForcedRollbackThatEveryoneForgot(t *testing.T) {
 		s.target.hidden = false
 		s.RunFor(time.Second)
 		o.restart()
-		for o.getRecord().IsUnproven {
+		for o.getRecord().IsUnverified {
 			s.RunFor(virtual.Resolution)
 		}
 		s.source.electionEnd = s.Now + 10*time.Second
@@ -141,10 +145,11 @@ func TestRestoredOrchestratorForgetsNoDetach(t *testing.T) {
 		s.source.hidden, s.target.hidden = false, true
 		o.replaceLog("restored", old)
 		o.restart()
-		if s.RunFor(6 * time.Second); s.source.committed.IsPrimary() {
+		s.RunFor(6 * time.Second)
+		if s.source.committed.IsPrimary() {
 			failf("both clusters are primaries")
 		}
-		s.requireAlert(core.AlertUnproven)
+		s.requireAlert(core.AlertUnverified)
 	})
 }
 
@@ -153,12 +158,17 @@ func TestDecisionThatTheLogForgotTakesNoEffect(t *testing.T) {
 		s.requireSteps(core.ActionRun)
 		o, old := s.orchestrator, s.orchestrator.state
 		record := o.getRecord()
-		to := replication.Configuration{Epoch: record.Transition.To.Epoch + 1, Primary: s.target.Name, Mode: replication.ModeAsync}
-		detach := &replication.Command{Transition: &replication.Transition{Kind: replication.Detach, From: to.Epoch - 1, To: to}, Ballot: record.Ballot}
+		to := replication.Configuration{
+			Epoch: record.Transition.To.Epoch + 1, Primary: s.target.Name, Mode: replication.ModeAsync,
+		}
+		detach := &replication.Command{
+			Transition: &replication.Transition{Kind: replication.Detach, From: to.Epoch - 1, To: to},
+			Generation: record.Generation,
+		}
 		s.checker.decided[to] = true
 		o.replaceLog("restored", old)
 		o.restart()
-		s.runUntil("the log is proven", func() bool { return !o.getRecord().IsUnproven })
+		s.runUntil("the log is proven", func() bool { return !o.getRecord().IsUnverified })
 		s.source.isolated, s.target.isolated, s.target.hidden = true, true, true
 		s.runUntil("the source has taken over", func() bool { return s.source.committed.IsAuthoritative() })
 		s.target.leader.execute(detach, func(*kv.Error) {})
@@ -167,7 +177,9 @@ func TestDecisionThatTheLogForgotTakesNoEffect(t *testing.T) {
 }
 
 func TestSourceRestoredFromAnEarlierEpochIsSeededAgain(t *testing.T) {
-	for name, earlierSteps := range map[string][]core.Action{"before the seed": {core.ActionPreflight}, "before the promote": {core.ActionSeed}} {
+	for name, earlierSteps := range map[string][]core.Action{
+		"before the seed": {core.ActionPreflight}, "before the promote": {core.ActionSeed},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runSequence(t, func(s *site) {
 				s.requireSteps(earlierSteps...)
@@ -188,15 +200,19 @@ func TestOverrideContinuesFromTheStandbyOfARestoredPrimary(t *testing.T) {
 	for name, steps := range map[string]struct{ earlier, later []core.Action }{
 		"from before the migration": {nil, []core.Action{core.ActionSeed}},
 		"from the same epoch":       {[]core.Action{core.ActionSeed}, []core.Action{core.ActionMove}},
-		"from before the promote":   {[]core.Action{core.ActionSeed}, []core.Action{core.ActionPromote, core.ActionRollback}},
-		"from before the rollback":  {[]core.Action{core.ActionRun}, []core.Action{core.ActionRollback}},
+		"from before the promote": {
+			[]core.Action{core.ActionSeed}, []core.Action{core.ActionPromote, core.ActionRollback},
+		},
+		"from before the rollback": {[]core.Action{core.ActionRun}, []core.Action{core.ActionRollback}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runSequence(t, func(s *site) {
 				s.requireSteps(steps.earlier...)
 				old := s.saveDisks(s.source)
 				s.requireSteps(steps.later...)
-				s.runUntil("the target holds every change", func() bool { return s.target.committed.Position == s.source.committed.Position })
+				s.runUntil("the target holds every change", func() bool {
+					return s.target.committed.Position == s.source.committed.Position
+				})
 				s.replaceDisks(s.source, old)
 				s.requireLossless()
 				acknowledged := s.checker.head
@@ -215,7 +231,8 @@ func TestTargetRestoredInSyncModeIsRolledBack(t *testing.T) {
 		s.replaceDisks(s.target, s.saveDisks(s.target))
 		s.target.restartAll()
 		s.RunFor(5 * time.Second)
-		if record := s.orchestrator.getRecord(); record.Transition.Kind != replication.ForcedRollback || !record.Applied || s.checker.hasLoss {
+		if record := s.orchestrator.getRecord(); record.Transition.Kind != replication.ForcedRollback ||
+			!record.Applied || s.checker.hasLoss {
 			failf("the record is %+v, expected an applied forced rollback without loss", record)
 		}
 	})
@@ -233,12 +250,16 @@ func TestForkIsKeptUntilItsRevisionsAreNamed(t *testing.T) {
 		held := s.target.committed.Position
 		s.orchestrator.submit(core.Step{Action: core.ActionSeed})
 		s.RunFor(5 * time.Second)
-		s.orchestrator.submit(core.Step{Action: core.ActionRecover, Discard: core.RevisionRange{First: 1, Last: held.Revision}})
-		if s.RunFor(7 * time.Second); s.target.committed.Position != held {
+		s.orchestrator.submit(core.Step{
+			Action: core.ActionRecover, Discard: core.RevisionRange{First: 1, Last: held.Revision},
+		})
+		s.RunFor(7 * time.Second)
+		if s.target.committed.Position != held {
 			failf("the target is at %+v, expected it to keep its copy at %+v", s.target.committed.Position, held)
 		}
 		s.requireAlert(core.AlertQuarantined)
-		report := core.RunPreflight(s.plan.Sites[0], s.plan.Settings, s.orchestrator.observe(), core.Step{Action: core.ActionPreflight})
+		report := core.RunPreflight(s.plan.Sites[0], s.plan.Settings, s.orchestrator.observe(),
+			core.Step{Action: core.ActionPreflight})
 		if !report.HasFailed() || !strings.Contains(fmt.Sprint(report), "is quarantined") {
 			failf("the preflight report is %v, expected it to name the quarantine", report)
 		}
@@ -254,14 +275,15 @@ func TestRestartOfEverythingNeedsNoOperator(t *testing.T) {
 			s.restorePower()
 			s.requireWrites()
 			s.RunFor(5 * time.Second)
-			if after := s.orchestrator.getRecord(); after.Transition.To.Mode != before.Transition.To.Mode || after.Seed != before.Seed {
+			if after := s.orchestrator.getRecord(); after.Transition.To.Mode != before.Transition.To.Mode ||
+				after.Seed != before.Seed {
 				failf("the record went from %+v to %+v, expected the same mode and seed", before, after)
 			}
 		})
 	}
 }
 
-func TestStandbyVouchesForARestartedPrimary(t *testing.T) {
+func TestStandbyVerifiesForARestartedPrimary(t *testing.T) {
 	runSequence(t, func(s *site) {
 		s.requireSteps(core.ActionSeed)
 		s.orchestrator.kill()
@@ -278,7 +300,8 @@ func TestBridgeFencesASourceRestoredAfterARetire(t *testing.T) {
 		s.replaceDisks(s.source, old)
 		s.orchestrator.kill()
 		s.source.restartAll()
-		if s.RunFor(3 * time.Second); s.checker.hasLoss {
+		s.RunFor(3 * time.Second)
+		if s.checker.hasLoss {
 			failf("the source served from its old disks")
 		}
 	})

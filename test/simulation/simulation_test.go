@@ -55,8 +55,6 @@ func TestMigrationKeepsItsPromises(t *testing.T) {
 		}
 		return
 	}
-	// The live heap is a few MiB, so the default setting spends half the time collecting.
-	defer debug.SetGCPercent(debug.SetGCPercent(500))
 	var startedCount, failureCount atomic.Uint64
 	var mutex sync.Mutex
 	var group sync.WaitGroup
@@ -95,7 +93,8 @@ func TestMigrationKeepsItsPromises(t *testing.T) {
 	for _, name := range []string{
 		"promote", "rollback", "forced_rollback", "detach", "reattach", "retire", "move",
 		"takeover", "unproven", "quarantined", "uncovered loss", "restore command",
-		"wiped source", "wiped target", "wiped orchestrator", "restored source", "restored target", "restored orchestrator", "fenced write", "lock",
+		"wiped source", "wiped target", "wiped orchestrator", "restored source", "restored target",
+		"restored orchestrator", "fenced write", "lock",
 	} {
 		if coverage[name] == 0 {
 			t.Errorf("none of %d seeds reached %q", testsupport.GetSeedCount(*seedCount), name)

@@ -34,7 +34,8 @@ type site struct {
 	leasesEnded bool
 	// allowsLoss permits faults that destroy the only copy of a write. Only after one may the operator use an override.
 	allowsLoss, isHealed bool
-	// needsOverride is true after a rollback to a source that had just lost its disks. Nothing is lost, but no party can prove that.
+	// needsOverride is true after a rollback to a source that had just lost its disks. Nothing is lost, but no party
+	// can prove that.
 	needsOverride bool
 	// upgradeTime is when every build supports the current feature version. Until then the clusters are at version 3.
 	upgradeTime time.Duration
@@ -66,7 +67,10 @@ func newPlan(s *scheduler) *plan.Plan {
 		Settings: plan.Settings{
 			BakeTime: new(100 * time.Millisecond), RetentionBytes: new(drawElement(s, []int64{12 << 10, 1 << 30})),
 			Gates: plan.Gates{RollbackAfter: new(2 * time.Second)},
-			Pace:  plan.Pace{ClientsPerSecond: new(drawElement(s, []int{10, 1000})), FenceTimeout: new(drawElement(s, []time.Duration{time.Millisecond, time.Second}))},
+			Pace: plan.Pace{
+				ClientsPerSecond: new(drawElement(s, []int{10, 1000})),
+				FenceTimeout:     new(drawElement(s, []time.Duration{time.Millisecond, time.Second})),
+			},
 		},
 	}
 }
@@ -94,8 +98,10 @@ func newSite(seed uint64, trace io.Writer) *site {
 func (s *site) runUntil(description string, condition func() bool) {
 	for deadline := s.Now + progressTimeout; !condition(); s.RunFor(50 * time.Millisecond) {
 		if s.Now > deadline {
-			failf("no progress: %v passed before %s\nactivity: %s\nrecord: %+v\nsource: %+v\ntarget: %+v", progressTimeout, description,
-				s.orchestrator.progress.Message, s.orchestrator.getRecord(), getOutcome(s.source.committed), getOutcome(s.target.committed))
+			failf("no progress: %v passed before %s\nactivity: %s\nrecord: %+v\nsource: %+v\ntarget: %+v",
+				progressTimeout, description,
+				s.orchestrator.progress.Message, s.orchestrator.getRecord(), getOutcome(s.source.committed),
+				getOutcome(s.target.committed))
 		}
 	}
 }
@@ -125,7 +131,8 @@ func (s *site) requireStep(step core.Step) {
 func (s *site) requireProgress() {
 	s.leasesEnded = true
 	if _, isKnown := s.orchestrator.state.Sites[siteName]; !isKnown {
-		s.orchestrator.submit(core.Step{Action: core.ActionResume}) // A wiped orchestrator learns the plan from any step.
+		// A wiped orchestrator learns the plan from any step.
+		s.orchestrator.submit(core.Step{Action: core.ActionResume})
 	}
 	if s.checker.hasLoss {
 		s.followAlertsUntilQuiet()
@@ -150,7 +157,8 @@ func (s *site) requireProgress() {
 	s.requireStep(core.Step{Action: core.ActionResume})
 	s.requireStep(core.Step{Action: core.ActionRun})
 	survivor, last := s.target, core.Step{Action: core.ActionRetire}
-	if s.orchestrator.getRecord().Transition.To.Mode == replication.ModeSync && !s.checker.mayRewind && s.drawChance(0.3) {
+	if s.orchestrator.getRecord().Transition.To.Mode == replication.ModeSync && !s.checker.mayRewind &&
+		s.drawChance(0.3) {
 		s.runUntil("the source was in sync mode", func() bool { return s.canLose(s.target) && s.canLose(s.source) })
 		if s.drawChance(0.5) {
 			survivor, last = s.source, core.Step{Action: core.ActionCancel}
@@ -172,11 +180,13 @@ func (s *site) hasOnlyRestoredTarget() bool {
 		!s.source.committed.Control.HoldsCopy() && s.orchestrator.getRecord().Keyspace == 0
 }
 
-// requireFinalPrimary requires that survivor accepts writes, expires every lease and holds the latest released revision.
+// requireFinalPrimary requires that survivor accepts writes, expires every lease and holds the latest visible revision.
 func (s *site) requireFinalPrimary(survivor *cluster) {
 	s.requireWrites()
 	s.runUntil("all leases expired", func() bool { return survivor.committed.LeaseCount == 0 })
-	if final := survivor.committed; !final.IsAuthoritative() || final.Position.Revision < s.checker.head && !s.checker.mayHaveTwoPrimaries {
-		failf("cluster %s ends at %+v, expected the primary at revision %d", final.Name, getOutcome(final), s.checker.head)
+	if final := survivor.committed; !final.IsAuthoritative() || final.Position.Revision < s.checker.head &&
+		!s.checker.mayHaveTwoPrimaries {
+		failf("cluster %s ends at %+v, expected the primary at revision %d", final.Name, getOutcome(final),
+			s.checker.head)
 	}
 }

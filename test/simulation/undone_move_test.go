@@ -13,7 +13,9 @@ func TestStepIsNotDoneAfterARestoreUndidOneOfItsMoves(t *testing.T) {
 			s.requireSteps(core.ActionSeed)
 			targetBackup, sourceBackup := s.saveDisks(s.target), s.saveDisks(s.source)
 			id := s.orchestrator.submit(step)
-			s.runUntil("the second group was moving", func() bool { return s.source.committed.Control.Routes.Get(groupNames[1]).MovingTo != "" })
+			s.runUntil("the second group was moving", func() bool {
+				return s.source.committed.Control.Routes.Get(groupNames[1]).MovingTo != ""
+			})
 			s.replaceDisks(s.source, sourceBackup)
 			s.replaceDisks(s.target, targetBackup)
 			s.heal()
@@ -23,7 +25,8 @@ func TestStepIsNotDoneAfterARestoreUndidOneOfItsMoves(t *testing.T) {
 				progress, _ = s.orchestrator.state.Sites[siteName].FindProgress(id)
 				return progress.Outcome != core.OutcomeRunning
 			})
-			if route := s.source.committed.Control.Routes.Get(groupNames[0]); progress.Outcome == core.OutcomeDone && route.Home != s.target.Name {
+			if route := s.source.committed.Control.Routes.Get(groupNames[0]); progress.Outcome == core.OutcomeDone &&
+				route.Home != s.target.Name {
 				failf("%q is done, but the route of its first group is %+v: %s", step, route, progress.Message)
 			}
 		})

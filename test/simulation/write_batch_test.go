@@ -94,7 +94,7 @@ func (n *node) proposeBatch(c *call, reply func(*kv.Response, *kv.Error)) {
 	}
 	n.commitCommand(c.deadline, &state.Command{Writes: c.writes}, func(result state.Result) {
 		c.writeResults = result.Writes
-		n.replyWhenReleased(c, result, reply)
+		n.replyWhenVisible(c, result, reply)
 	})
 }
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-// ExpectFailure ends a test of a known issue. issueID is the name of its file in journal/, or of its script.
+// ExpectFailure ends a test of a known issue. issueID is the name of its file in journal/bugs/ or journal/.
 // If hasFailed, it skips the test with the formatted symptom. Otherwise it fails the test, so that a fix
 // turns it into a regression test.
 func ExpectFailure(tb testing.TB, issueID string, hasFailed bool, format string, arguments ...any) {

@@ -2,11 +2,11 @@ package testsupport
 
 import "testing"
 
-// SkipIfShort skips a test that starts real processes or waits for real timeouts, if the flag -short is set.
+// SkipIfShort skips a test that starts real processes or takes many seconds, if the flag -short is set.
 func SkipIfShort(tb testing.TB) {
 	tb.Helper()
 	if testing.Short() {
-		tb.Skip("-short skips the tests that start real processes or wait for real timeouts")
+		tb.Skip("-short skips the tests that start real processes or take many seconds")
 	}
 }
 

@@ -74,7 +74,8 @@ func appendStall(stalls []stall, due, now time.Time) []stall {
 	return append(stalls, stall{due, now})
 }
 
-// SumStalls returns how much of the time from start to end was in a stall, including one that a probe has yet to report.
+// SumStalls returns how much of the time from start to end was in a stall, including one that a probe has yet to
+// report.
 func (m *StallMeter) SumStalls(start, end time.Time) (sum time.Duration) {
 	m.mutex.Lock()
 	stalls := slices.Clone(m.stalls)

@@ -9,10 +9,14 @@ func TestSumStallsCountsEachMomentOnce(t *testing.T) {
 	origin := time.Now().Add(-time.Minute)
 	getTime := func(seconds int) time.Time { return origin.Add(time.Duration(seconds) * time.Second) }
 	m := &StallMeter{
-		stalls:   []stall{{getTime(2), getTime(3)}, {getTime(1), getTime(5)}, {getTime(4), getTime(6)}, {getTime(8), getTime(10)}},
+		stalls: []stall{
+			{getTime(2), getTime(3)}, {getTime(1), getTime(5)}, {getTime(4), getTime(6)}, {getTime(8), getTime(10)},
+		},
 		dueTimes: [2]time.Time{getTime(20), getTime(3600)},
 	}
-	for _, c := range []struct{ start, end, expected int }{{0, 1, 0}, {0, 15, 7}, {2, 4, 2}, {5, 9, 2}, {6, 8, 0}, {15, 23, 3}} {
+	for _, c := range []struct{ start, end, expected int }{
+		{0, 1, 0}, {0, 15, 7}, {2, 4, 2}, {5, 9, 2}, {6, 8, 0}, {15, 23, 3},
+	} {
 		if sum := m.SumStalls(getTime(c.start), getTime(c.end)); sum != time.Duration(c.expected)*time.Second {
 			t.Errorf("the stalls from %d s to %d s are %v, expected %d s", c.start, c.end, sum, c.expected)
 		}

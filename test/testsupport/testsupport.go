@@ -4,6 +4,7 @@ package testsupport
 
 import (
 	"os"
+	"runtime/debug"
 	"strings"
 	"testing"
 	"time"
@@ -29,7 +30,8 @@ func RequireNoError(t Failer, err error) {
 	}
 }
 
-// SkipUnsupported skips a test that this machine cannot run. In CI, which sets requireSupportVariable, it fails the test.
+// SkipUnsupported skips a test that this machine cannot run. In CI, which sets requireSupportVariable, it fails the
+// test.
 func SkipUnsupported(tb testing.TB, format string, arguments ...any) {
 	tb.Helper()
 	if os.Getenv(requireSupportVariable) != "" {
@@ -54,5 +56,12 @@ func RunTestsOrCommand(m *testing.M, runCommand func(arguments []string) int) {
 	if len(os.Args) > 1 && !strings.HasPrefix(os.Args[1], "-") {
 		os.Exit(runCommand(os.Args[1:]))
 	}
+	os.Exit(m.Run())
+}
+
+// RunSimulations is the TestMain of a package of simulations. Their live heap is so small that the default setting
+// would spend a third of the CPU time in the garbage collector.
+func RunSimulations(m *testing.M) {
+	debug.SetGCPercent(500)
 	os.Exit(m.Run())
 }

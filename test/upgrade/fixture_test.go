@@ -52,7 +52,8 @@ func extractFixture(t *testing.T, release, name string) string {
 	t.Helper()
 	testsupport.SkipIfShort(t)
 	directory := t.TempDir()
-	if output, err := exec.Command("tar", "-xzf", "testdata/"+release+".tar.gz", "-C", directory, "./"+name).CombinedOutput(); err != nil {
+	if output, err := exec.Command("tar", "-xzf", "testdata/"+release+".tar.gz", "-C", directory,
+		"./"+name).CombinedOutput(); err != nil {
 		t.Fatalf("extract %s: %v: %s", name, err, output)
 	}
 	return filepath.Join(directory, name)
@@ -86,10 +87,13 @@ func startServer(t *testing.T, arguments ...string) server {
 func startBinary(t *testing.T, binary string, arguments ...string) server {
 	t.Helper()
 	logPath := filepath.Join(t.TempDir(), "server.log")
-	child, err := testbed.StartChild(binary, append([]string{"serve"}, arguments...), logPath, func(output io.Reader) { _, _ = io.Copy(io.Discard, output) })
+	child, err := testbed.StartChild(binary, append([]string{"serve"}, arguments...), logPath, func(output io.Reader) {
+		_, _ = io.Copy(io.Discard, output)
+	})
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() {
-		if child.Kill(); t.Failed() {
+		child.Kill()
+		if t.Failed() {
 			t.Logf("log of %v:\n%s", arguments, readFile(t, logPath))
 		}
 	})
@@ -148,13 +152,17 @@ func (n node) listArguments() []string {
 
 func (n node) start(t *testing.T) server { return startServer(t, n.listArguments()...) }
 
-func (n node) waitForStatus(t *testing.T, description string, condition func(*replication.Status) bool) *replication.Status {
+func (n node) waitForStatus(
+	t *testing.T, description string, condition func(*replication.Status) bool,
+) *replication.Status {
 	t.Helper()
 	return waitForStatusAt(t, n.format, n.getAddress(), description, condition)
 }
 
 // waitForStatusAt waits until the node at address has caught up, and its status satisfies condition.
-func waitForStatusAt(t *testing.T, format codec.Format, address, description string, condition func(*replication.Status) bool) (status *replication.Status) {
+func waitForStatusAt(
+	t *testing.T, format codec.Format, address, description string, condition func(*replication.Status) bool,
+) (status *replication.Status) {
 	t.Helper()
 	client := wire.NewEndpointClient(format, address, nil)
 	defer client.Close()
@@ -206,7 +214,8 @@ func (n node) checkExchanges(t *testing.T, fixture string) {
 		if !expected.Request.IsWrite() && expected.Response != nil {
 			// A restarted cluster may be at a higher revision, and its leases have aged.
 			if response.Revision < expected.Response.Revision {
-				t.Fatalf("%s is at revision %d, expected at least %d", description, response.Revision, expected.Response.Revision)
+				t.Fatalf("%s is at revision %d, expected at least %d", description, response.Revision,
+					expected.Response.Revision)
 			}
 			response.Revision, response.Result.Revision = expected.Response.Revision, expected.Response.Result.Revision
 		}

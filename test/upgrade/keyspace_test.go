@@ -20,7 +20,9 @@ func TestBackupWithoutAKeyspaceGetsTheSameOneEachTime(t *testing.T) {
 	reserveHost(t, host)
 	var keyspaces [2]kv.KeyspaceID
 	for index := range keyspaces {
-		primary := node{codec.V1, "source", filepath.Join(extractFixture(t, "v0.1.0", "primary-log-v1"), "data"), host, 7100}
+		primary := node{
+			codec.V1, "source", filepath.Join(extractFixture(t, "v0.1.0", "primary-log-v1"), "data"), host, 7100,
+		}
 		process := primary.start(t)
 		primary.waitForStatus(t, "has a keyspace id", func(status *replication.Status) bool {
 			keyspaces[index] = status.Control.Link.Keyspace
@@ -37,11 +39,14 @@ func TestFencedBackupWithoutAKeyspaceAdmitsNewClients(t *testing.T) {
 	t.Parallel()
 	const host = "127.77.19.2"
 	reserveHost(t, host)
-	restored := node{codec.V1, "source", filepath.Join(extractFixture(t, "v0.1.0", "primary-log-v1"), "data"), host, 7100}
+	restored := node{
+		codec.V1, "source", filepath.Join(extractFixture(t, "v0.1.0", "primary-log-v1"), "data"), host, 7100,
+	}
 	target := node{codec.V2, "target", t.TempDir(), host, 7200}
 	restored.start(t)
 	target.start(t)
-	_, err := cluster.Initialize(t.Context(), cluster.Address{Format: target.format, Endpoints: []string{target.getAddress()}}, nil)
+	_, err := cluster.Initialize(t.Context(),
+		cluster.Address{Format: target.format, Endpoints: []string{target.getAddress()}}, nil)
 	testsupport.RequireNoError(t, err)
 	control := restored.waitUntilServing(t).Control
 	endpoint := wire.NewEndpointClient(restored.format, restored.getAddress(), nil)
@@ -51,7 +56,8 @@ func TestFencedBackupWithoutAKeyspaceAdmitsNewClients(t *testing.T) {
 
 	config := client.Config{Group: "group"}
 	for _, server := range []node{restored, target} {
-		config.Clusters = append(config.Clusters, client.Cluster{Protocol: server.format.String(), Endpoints: []string{server.getAddress()}})
+		config.Clusters = append(config.Clusters,
+			client.Cluster{Protocol: server.format.String(), Endpoints: []string{server.getAddress()}})
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
 	defer cancel()

@@ -23,15 +23,19 @@ func requireLimitedClientIsRefused(t *testing.T, previousBinary string) {
 	own := securitytest.Issue(t, root, "node/site-1/source").GetIdentity()
 	startBinary(t, previousBinary, append(n.listArguments(), "--identity", certs.GetDirectory(root, own))...)
 	openSession := func(credentials *security.Credentials) error {
-		connection, err := wire.DialSession(t.Context(), n.format, n.getAddress(), kv.Hello{Client: 1}, credentials.WrapDialer(network.DialTCP, own))
+		connection, err := wire.DialSession(t.Context(), n.format, n.getAddress(), kv.Hello{Client: 1},
+			credentials.WrapDialer(network.DialTCP, own))
 		if err == nil {
 			defer connection.Close()
 			_, err = connection.Receive(t.Context())
 		}
 		return err
 	}
-	unlimited, limited := securitytest.Issue(t, root, "client/site-1/a"), securitytest.Issue(t, root, "client/site-1/b/read-all")
-	testsupport.WaitUntil(t, waitTimeout, "a client without limits has a session", func() bool { return openSession(unlimited) == nil })
+	unlimited, limited := securitytest.Issue(t, root, "client/site-1/a"),
+		securitytest.Issue(t, root, "client/site-1/b/read-all")
+	testsupport.WaitUntil(t, waitTimeout, "a client without limits has a session", func() bool {
+		return openSession(unlimited) == nil
+	})
 	if err := openSession(limited); err == nil || !strings.Contains(err.Error(), "refused the certificate") {
 		t.Errorf("the session of a limited client returned %v; expected a refusal of its certificate", err)
 	}

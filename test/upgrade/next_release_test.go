@@ -17,12 +17,15 @@ const (
 	valueSuffix = "+next"
 )
 
-// writeNextRelease returns the replacements of a build overlay. They give this source a higher version, a field in a command that changes its effect, and a field in a status.
-// A primary of that build sends the changed value to a standby, and each replica of the primary derives it from the field.
+// writeNextRelease returns the replacements of a build overlay. They give this source a higher version, a field in a
+// command that changes its effect, and a field in a status. A primary of that build sends the changed value to a
+// standby, and each replica of the primary derives it from the field.
 func writeNextRelease(t *testing.T) map[string]string {
 	// Each pair is a line of the file and its replacement, in which $0 is the line.
 	edits := map[string][]string{
-		"base/version/version.go": {fmt.Sprintf("Current Number = %d", version.Current), fmt.Sprintf("Current Number = %d", nextVersion)},
+		"base/version/version.go": {
+			fmt.Sprintf("Current Number = %d", version.Current), fmt.Sprintf("Current Number = %d", nextVersion),
+		},
 		"state/command_encoding.go": {
 			"command.Version = CommandVersion", fmt.Sprintf("$0\ncommand.ValueSuffix = %q", valueSuffix),
 		},

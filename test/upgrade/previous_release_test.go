@@ -34,7 +34,7 @@ func runProgram(t *testing.T, directory, program string, arguments ...string) st
 
 func buildPreviousRelease(t *testing.T) string {
 	if runProgram(t, ".", "git", "rev-parse", "--is-shallow-repository") == "true" {
-		t.Skip("a shallow clone lacks commit " + previousCommit)
+		t.Skip("a shallow clone lacks commit " + previousCommit) //nolint:forbidigo // A CI clone may be shallow.
 	}
 	directory := t.TempDir()
 	runProgram(t, "../..", "git", "archive", "--output", filepath.Join(directory, "source.tar"), previousCommit)
@@ -61,7 +61,8 @@ func TestRollingUpgradeFromThePreviousReleaseInSyncMode(t *testing.T) {
 	runPrevious("move", "first")
 	runPrevious("promote")
 
-	processes := slices.Concat(s.targets[:2], s.sources[:3], s.bridges[:1], s.orchestrators, s.targets[2:], s.bridges[1:], s.sources[3:])
+	processes := slices.Concat(s.targets[:2], s.sources[:3], s.bridges[:1], s.orchestrators, s.targets[2:],
+		s.bridges[1:], s.sources[3:])
 	for index, process := range processes {
 		if index == len(processes)-1 {
 			time.Sleep(upgradeRoundsDuration)
@@ -75,7 +76,9 @@ func TestRollingUpgradeFromThePreviousReleaseInSyncMode(t *testing.T) {
 	runPrevious("verify")
 	s.steps.runStep(t, "rollback", "all")
 	s.writes.waitForWrites(t)
-	waitForNodes(t, "has had only the ordered epochs", func(status *replication.Status) bool { return status.Control.Configuration.Epoch == 4 }, s.clusters...)
+	waitForNodes(t, "has had only the ordered epochs", func(status *replication.Status) bool {
+		return status.Control.Configuration.Epoch == 4
+	}, s.clusters...)
 	s.writes.checkReplicas(t, noAddedField, s.clusters...)
 }
 
@@ -105,7 +108,8 @@ func TestRollingUpgradeWithoutALinkWaitsForTheBridges(t *testing.T) {
 // requireOverrideIsRefused expects processes of the previous release, which would delay no lock.
 func requireOverrideIsRefused(t *testing.T, s *loadedSite) {
 	source := s.clusters[0]
-	command := exec.CommandContext(t.Context(), getOwnBinary(t), "recover", "--primary", string(source.Name), "--plan", s.steps.planPath)
+	command := exec.CommandContext(t.Context(), getOwnBinary(t), "recover", "--primary", string(source.Name), "--plan",
+		s.steps.planPath)
 	output, err := command.CombinedOutput()
 	if err == nil || !strings.Contains(string(output), "upgrade its replicas") {
 		t.Errorf("recover returned %v and %q; expected a refusal that names the upgrade", err, output)
@@ -113,7 +117,8 @@ func requireOverrideIsRefused(t *testing.T, s *loadedSite) {
 	client := wire.NewEndpointClient(source.Version, source.Endpoints[0], nil)
 	defer client.Close()
 	_, err = client.Execute(t.Context(), &replication.Command{Transition: &replication.Transition{
-		Kind: replication.Takeover, To: replication.Configuration{Epoch: 100, Primary: source.Name}, LongestTTL: time.Minute,
+		Kind: replication.Takeover, To: replication.Configuration{Epoch: 100, Primary: source.Name},
+		LongestTTL: time.Minute,
 	}})
 	if err == nil {
 		t.Error("a node of the previous release executed an override")

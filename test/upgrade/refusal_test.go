@@ -41,7 +41,8 @@ func describeFiles(t *testing.T, directory string) map[string]string {
 		if err != nil {
 			return err
 		}
-		if descriptions[path] = fmt.Sprint(info.Mode(), info.ModTime()); !info.IsDir() {
+		descriptions[path] = fmt.Sprint(info.Mode(), info.ModTime())
+		if !info.IsDir() {
 			descriptions[path] += fmt.Sprintf(" %x", sha256.Sum256(readFile(t, path)))
 		}
 		return nil
@@ -56,7 +57,10 @@ func runWithReleasedNode(t *testing.T, hostPrefix string, test func(t *testing.T
 		t.Run(format.String(), func(t *testing.T) {
 			host := fmt.Sprint(hostPrefix, uint8(format))
 			reserveHost(t, host)
-			test(t, node{format, "source", filepath.Join(extractFixture(t, firstRelease, "primary-checkpoint-"+format.String()), "data"), host, 7100})
+			test(t, node{
+				format, "source", filepath.Join(extractFixture(t, firstRelease, "primary-checkpoint-"+format.String()),
+					"data"), host, 7100,
+			})
 		})
 	}
 }
@@ -137,7 +141,8 @@ func TestUndecodableDataIsNotCorruption(t *testing.T) {
 			backend := backends[n.format]
 			frame := append(make([]byte, backend.Framing.GetHeaderSize()), garbage...)
 			backend.Framing.SealFrame(frame, 2)
-			testsupport.RequireNoError(t, os.WriteFile(filepath.Join(n.directory, backend.LogDirectory, "0000000000000002.log"), frame, 0o600))
+			testsupport.RequireNoError(t,
+				os.WriteFile(filepath.Join(n.directory, backend.LogDirectory, "0000000000000002.log"), frame, 0o600))
 		}},
 	} {
 		t.Run(test.name, func(t *testing.T) {

@@ -26,7 +26,8 @@ func TestReleasedPrimaryOpensWhole(t *testing.T) {
 			for _, format := range formats {
 				t.Run(kind+"/"+format.String(), func(t *testing.T) {
 					t.Parallel()
-					fixture, host := extractFixture(t, release, fmt.Sprintf("primary-%s-%s", kind, format)), fmt.Sprintf("127.77.1.%d%d", index+1, format)
+					fixture, host := extractFixture(t, release, fmt.Sprintf("primary-%s-%s", kind, format)),
+						fmt.Sprintf("127.77.1.%d%d", index+1, format)
 					reserveHost(t, host)
 					primary := node{format, "source", filepath.Join(fixture, "data"), host, 7100}
 					process := primary.start(t)
@@ -71,7 +72,8 @@ func (s site) runStep(t *testing.T, arguments ...string) []byte {
 
 func replaceInFile(t *testing.T, path string, oldAndNew ...string) {
 	t.Helper()
-	testsupport.RequireNoError(t, os.WriteFile(path, []byte(strings.NewReplacer(oldAndNew...).Replace(string(readFile(t, path)))), 0o600))
+	testsupport.RequireNoError(t,
+		os.WriteFile(path, []byte(strings.NewReplacer(oldAndNew...).Replace(string(readFile(t, path)))), 0o600))
 }
 
 func TestReleasedStandaloneClustersMigrate(t *testing.T) {
@@ -83,14 +85,20 @@ func TestReleasedStandaloneClustersMigrate(t *testing.T) {
 				reserveHost(t, host)
 				fixture := extractFixture(t, release, "primary-log-v1")
 				s := site{
-					planPath: filepath.Join(extractFixture(t, release, "migration"), "plan.yaml"), orchestratorDirectory: t.TempDir(),
-					source: node{codec.V1, "source", filepath.Join(fixture, "data"), host, 7010},
-					target: node{format, "target", filepath.Join(extractFixture(t, release, "standby-empty-"+format.String()), "data"), host, 7020},
+					planPath:              filepath.Join(extractFixture(t, release, "migration"), "plan.yaml"),
+					orchestratorDirectory: t.TempDir(),
+					source:                node{codec.V1, "source", filepath.Join(fixture, "data"), host, 7010},
+					target: node{
+						format, "target", filepath.Join(extractFixture(t, release, "standby-empty-"+format.String()),
+							"data"), host, 7020,
+					},
 				}
 				replaceInFile(t, s.planPath, fixtureHost, host, "version: v2", "version: "+format.String())
 				s.startClusters(t)
 				s.startOrchestrator(t)
-				s.target.waitForStatus(t, "is empty", func(status *replication.Status) bool { return status.Control.Phase == replication.PhaseEmpty })
+				s.target.waitForStatus(t, "is empty", func(status *replication.Status) bool {
+					return status.Control.Phase == replication.PhaseEmpty
+				})
 				s.source.waitUntilServing(t)
 				s.runStep(t, "seed")
 				s.runStep(t, "promote")
@@ -117,8 +125,8 @@ func openMigration(t *testing.T, release string) (site, string) {
 		requireEqual(t, "the link", expected.Control.Link, actual.Control.Link)
 		routes := expected.Control.Routes
 		if actual.Position.Revision > expected.Position.Revision {
-			// The restarted primary's jump raises the group epochs too.
-			routes = routes.Jump(actual.Position.Revision)
+			// The restarted primary's revision bump raises the group epochs too.
+			routes = routes.Bump(actual.Position.Revision)
 		}
 		requireEqual(t, "the routes", routes, actual.Control.Routes)
 		requireEqual(t, "the digest", expected.Digest, actual.Digest)
@@ -127,9 +135,12 @@ func openMigration(t *testing.T, release string) (site, string) {
 	s.startOrchestrator(t)
 	resumed := replication.Configuration{Epoch: 5, Primary: "target", Mode: replication.ModeSync}
 	for _, cluster := range []node{s.source, s.target} {
-		actual := cluster.waitForStatus(t, "is in sync mode again", func(status *replication.Status) bool { return status.Control.Configuration == resumed })
+		actual := cluster.waitForStatus(t, "is in sync mode again", func(status *replication.Status) bool {
+			return status.Control.Configuration == resumed
+		})
 		requireEqual(t, "the link", expected.Control.Link, actual.Control.Link)
-		requireEqual(t, "the home of the moved group", kv.ClusterName("target"), actual.Control.Routes.Get("moved").Home)
+		requireEqual(t, "the home of the moved group", kv.ClusterName("target"),
+			actual.Control.Routes.Get("moved").Home)
 		cluster.checkExchanges(t, fixture)
 	}
 	expectedAudit := readJSON[[]core.AuditRecord](t, filepath.Join(fixture, "audit.json"))
@@ -144,7 +155,9 @@ func TestReleasedMigrationRollsBack(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, release string) {
 		s, fixture := openMigration(t, release)
 		s.runStep(t, "rollback", "all")
-		requireEqual(t, "the configuration", replication.Configuration{Epoch: 6, Primary: "source", Mode: replication.ModeAsync}, s.source.waitUntilServing(t).Control.Configuration)
+		requireEqual(t, "the configuration", replication.Configuration{
+			Epoch: 6, Primary: "source", Mode: replication.ModeAsync,
+		}, s.source.waitUntilServing(t).Control.Configuration)
 		s.source.checkExchanges(t, fixture)
 		s.source.requireKey(t, "added")
 	})
@@ -154,12 +167,14 @@ func TestReleasedMigrationRetires(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, release string) {
 		s, fixture := openMigration(t, release)
 		if release == firstRelease {
-			// That release took 0 for the default. Without the field the plan equals the stored one, or the step would be refused.
+			// That release took 0 for the default. Without the field the plan equals the stored one, or the step would
+			// be refused.
 			replaceInFile(t, s.planPath, ", max_error_rate: 0", "")
 		}
 		s.runStep(t, "move", "all")
 		s.runStep(t, "retire", "--yes")
-		requireEqual(t, "the configuration", replication.Configuration{Epoch: 6, Primary: "target"}, s.target.waitUntilServing(t).Control.Configuration)
+		requireEqual(t, "the configuration", replication.Configuration{Epoch: 6, Primary: "target"},
+			s.target.waitUntilServing(t).Control.Configuration)
 		s.target.checkExchanges(t, fixture)
 		s.target.requireKey(t, "added")
 	})
@@ -180,7 +195,8 @@ func TestReleasedDevTopologyRestarts(t *testing.T) {
 			}
 		})
 		runCommand(t, "dev", "up", "--dir", fixture)
-		requireEqual(t, "the value of /color", "blue", strings.TrimSpace(string(runCommand(t, "kv", "get", "/color", "--plan", planPath))))
+		requireEqual(t, "the value of /color", "blue",
+			strings.TrimSpace(string(runCommand(t, "kv", "get", "/color", "--plan", planPath))))
 	})
 }
 
@@ -216,7 +232,8 @@ func requireAllFields(t *testing.T, expectedPath string, actualJSON []byte) {
 func TestReleasedHistoryAndReportOpenWhole(t *testing.T) {
 	runForEachRelease(t, func(t *testing.T, release string) {
 		fixture := extractFixture(t, release, "bench")
-		requireAllFields(t, filepath.Join(fixture, "result.json"), runCommand(t, "check", filepath.Join(fixture, "history"), "--json"))
+		requireAllFields(t, filepath.Join(fixture, "result.json"),
+			runCommand(t, "check", filepath.Join(fixture, "history"), "--json"))
 
 		report, err := bench.LoadReport(filepath.Join(fixture, "report.json"))
 		testsupport.RequireNoError(t, err)

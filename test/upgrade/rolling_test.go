@@ -25,6 +25,7 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -41,7 +42,8 @@ func buildNextRelease(t *testing.T) string {
 	testsupport.RequireNoError(t, err)
 	overlayPath, binary := filepath.Join(directory, "overlay.json"), filepath.Join(directory, "cutover")
 	testsupport.RequireNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
-	if output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", binary, "../../cmd/cutover").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlayPath, "-o", binary,
+		"../../cmd/cutover").CombinedOutput(); err != nil {
 		t.Fatalf("build the next release: %v\n%s", err, output)
 	}
 	return binary
@@ -83,7 +85,8 @@ func startLoad(t *testing.T, groups []string, clusters ...plan.Cluster) *load {
 	for index := range 8 {
 		config := client.Config{Group: groups[index%len(groups)]}
 		for _, description := range clusters {
-			config.Clusters = append(config.Clusters, client.Cluster{Protocol: description.Version.String(), Endpoints: description.Endpoints})
+			config.Clusters = append(config.Clusters,
+				client.Cluster{Protocol: description.Version.String(), Endpoints: description.Endpoints})
 		}
 		writer, err := client.New(t.Context(), config)
 		testsupport.RequireNoError(t, err)
@@ -97,7 +100,8 @@ func startLoad(t *testing.T, groups []string, clusters ...plan.Cluster) *load {
 				key := fmt.Sprintf("/load/%d/%d", index, count)
 				writeContext, cancelWrite := context.WithTimeout(context.Background(), waitTimeout)
 				revision, err := writer.Put(writeContext, key, []byte(key))
-				if cancelWrite(); err != nil {
+				cancelWrite()
+				if err != nil {
 					t.Errorf("put %s: %v", key, err)
 					return
 				}
@@ -136,7 +140,11 @@ func (l *load) checkReplicas(t *testing.T, lastOldRevision kv.Revision, clusters
 			connection, err := wire.DialSession(t.Context(), description.Version, address, kv.Hello{Client: 1}, nil)
 			testsupport.RequireNoError(t, err)
 			response, err := connection.Do(t.Context(), &kv.Request{
-				Op:        kv.Op{Range: &kv.RangeRequest{Keys: kv.KeyRange{Key: []byte("/load/"), End: []byte("/load0")}, SortBy: kv.FieldModRevision}},
+				Op: kv.Op{
+					Range: &kv.RangeRequest{
+						Keys: kv.KeyRange{Key: []byte("/load/"), End: []byte("/load0")}, SortBy: kv.FieldModRevision,
+					},
+				},
 				Monotonic: true, Floor: lastRevision,
 			})
 			connection.Close()
@@ -151,7 +159,8 @@ func (l *load) checkReplicas(t *testing.T, lastOldRevision kv.Revision, clusters
 					expected += valueSuffix
 				}
 				if string(pair.Value) != expected || pair.ModRevision != l.revisions[string(pair.Key)] {
-					t.Fatalf("node %s holds %q at revision %d, expected %q at %d", address, pair.Value, pair.ModRevision, expected, l.revisions[string(pair.Key)])
+					t.Fatalf("node %s holds %q at revision %d, expected %q at %d", address, pair.Value,
+						pair.ModRevision, expected, l.revisions[string(pair.Key)])
 				}
 			}
 		}
@@ -159,15 +168,20 @@ func (l *load) checkReplicas(t *testing.T, lastOldRevision kv.Revision, clusters
 	if firstNewRevision == 0 && lastOldRevision != noAddedField {
 		t.Fatal("the added field never took effect")
 	}
-	t.Logf("%d writes; the added field took effect at revision %d of %d", len(l.revisions), firstNewRevision, lastRevision)
+	t.Logf("%d writes; the added field took effect at revision %d of %d", len(l.revisions), firstNewRevision,
+		lastRevision)
 }
 
 // waitForNodes waits until each node has a leader and has caught up, and its status satisfies condition.
-func waitForNodes(t *testing.T, description string, condition func(*replication.Status) bool, clusters ...plan.Cluster) {
+func waitForNodes(
+	t *testing.T, description string, condition func(*replication.Status) bool, clusters ...plan.Cluster,
+) {
 	t.Helper()
 	for _, planned := range clusters {
 		for _, address := range planned.Endpoints {
-			waitForStatusAt(t, planned.Version, address, description, func(status *replication.Status) bool { return status.Leader != "" && condition(status) })
+			waitForStatusAt(t, planned.Version, address, description, func(status *replication.Status) bool {
+				return status.Leader != "" && condition(status)
+			})
 		}
 	}
 }
@@ -190,7 +204,9 @@ func requireNoUpgrade(t *testing.T, clusters ...plan.Cluster) kv.Revision {
 
 func waitForLogText(t *testing.T, path, text string) {
 	t.Helper()
-	testsupport.WaitUntil(t, waitTimeout, path+" holds "+text, func() bool { return strings.Contains(string(readFile(t, path)), text) })
+	testsupport.WaitUntil(t, waitTimeout, path+" holds "+text, func() bool {
+		return strings.Contains(string(readFile(t, path)), text)
+	})
 }
 
 func upgradeStandalone(t *testing.T, nextBinary string, format codec.Format) {
@@ -206,7 +222,8 @@ func upgradeStandalone(t *testing.T, nextBinary string, format codec.Format) {
 		name := fmt.Sprint("n", index)
 		return []string{
 			"node", "--version", format.String(), "--cluster", "standalone", "--name", name,
-			"--data-dir", filepath.Join(directory, name), "--listen", standalone.Endpoints[index], "--peers", strings.Join(peers, ","),
+			"--data-dir", filepath.Join(directory, name), "--listen", standalone.Endpoints[index], "--peers",
+			strings.Join(peers, ","),
 		}
 	}
 	servers := make([]server, len(peers))
@@ -214,7 +231,8 @@ func upgradeStandalone(t *testing.T, nextBinary string, format codec.Format) {
 		servers[index] = startBinary(t, oldBinary, listArguments(index)...)
 	}
 	waitForVersion(t, version.Version2, standalone)
-	_, err := cluster.Initialize(t.Context(), cluster.Address{Format: format, Endpoints: standalone.Endpoints}, network.DialTCP)
+	_, err := cluster.Initialize(t.Context(), cluster.Address{Format: format, Endpoints: standalone.Endpoints},
+		network.DialTCP)
 	testsupport.RequireNoError(t, err)
 	waitForVersion(t, version.Current, standalone)
 	writes := startLoad(t, []string{"group"}, standalone)
@@ -263,13 +281,10 @@ func startLoadedSite(t *testing.T, firstBinary string) *loadedSite {
 	link := filepath.Join(t.TempDir(), "cutover")
 	testsupport.RequireNoError(t, os.Symlink(firstBinary, link))
 	groups := []string{"first", "second"}
-	bed, err := testbed.Start(testbed.Config{Binary: link, Directory: directory, SiteCount: 1, Groups: groups}, func(err error) { t.Error(err) })
-	testsupport.RequireNoError(t, err)
-	t.Cleanup(func() { testsupport.RequireNoError(t, bed.Close()) })
-	monitor := testbed.StartMonitor(bed.Plan, nil)
-	t.Cleanup(monitor.Close)
-	testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
-	steps, clusters := site{planPath: filepath.Join(directory, testbed.PlanFile)}, []plan.Cluster{bed.Plan.Sites[0].Source, bed.Plan.Sites[0].Target}
+	bed := testsite.Start(t, testbed.Config{Binary: link, Directory: directory, Groups: groups})
+	monitor := testsite.StartMonitor(t, bed, nil)
+	steps, clusters := site{planPath: filepath.Join(directory, testbed.PlanFile)},
+		[]plan.Cluster{bed.Plan.Sites[0].Source, bed.Plan.Sites[0].Target}
 	s := &loadedSite{
 		steps: steps, clusters: clusters, writes: startLoad(t, groups, clusters...),
 		sources: bed.Select(0, testbed.RoleSource), targets: bed.Select(0, testbed.RoleTarget),
@@ -318,7 +333,8 @@ func upgradeMigration(t *testing.T, nextBinary string) {
 	writes.waitForWrites(t)
 	// Any automatic recovery would have taken another epoch or seed.
 	waitForNodes(t, "has had only the ordered epochs and seed", func(status *replication.Status) bool {
-		return status.Control.Configuration.Epoch == 4 && status.Control.Link.SeedID == 1 && status.BuildVersion == nextVersion
+		return status.Control.Configuration.Epoch == 4 && status.Control.Link.SeedID == 1 &&
+			status.BuildVersion == nextVersion
 	}, clusters...)
 	writes.checkReplicas(t, lastOldRevision, clusters...)
 }

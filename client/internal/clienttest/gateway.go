@@ -59,7 +59,8 @@ func (s *Site) StartGateway() *Gateway {
 	g.Proxy = proxy.Start(proxy.Config{Topology: s.GetTopology(), Dial: g.Back.WrapDialer(network.DialTCP)})
 	s.goroutines.Go(func() {
 		defer g.Close()
-		if err := wireserver.Serve(ctx, codec.V1, g.Front.WrapListener(listener), wireserver.Backend{Proxy: g.Proxy}); err != nil {
+		if err := wireserver.Serve(ctx, codec.V1, g.Front.WrapListener(listener),
+			wireserver.Backend{Proxy: g.Proxy}); err != nil {
 			panic(err)
 		}
 	})

@@ -69,7 +69,10 @@ func startNode(site *Site, cluster int, format codec.Format) *Node {
 		cancel()
 		<-stopped
 	}
-	node := &Node{Address: listener.Addr().String(), Cluster: cluster, Kill: kill, site: site, format: format, sessions: map[*session]struct{}{}}
+	node := &Node{
+		Address: listener.Addr().String(), Cluster: cluster, Kill: kill, site: site, format: format,
+		sessions: map[*session]struct{}{},
+	}
 	registerEtcd := func(server grpc.ServiceRegistrar) {
 		etcdapi.Register(server, node, etcdapi.Member{
 			Cluster: string(clusterNames[cluster]), Name: node.Address,
@@ -78,7 +81,8 @@ func startNode(site *Site, cluster int, format codec.Format) *Node {
 	}
 	site.goroutines.Go(func() {
 		defer close(stopped)
-		if err := wireserver.Serve(ctx, format, listener, wireserver.Backend{Service: node, RegisterGRPC: registerEtcd}); err != nil {
+		if err := wireserver.Serve(ctx, format, listener,
+			wireserver.Backend{Service: node, RegisterGRPC: registerEtcd}); err != nil {
 			panic(err)
 		}
 	})
@@ -119,7 +123,9 @@ func (n *Node) Do(ctx context.Context, request *kv.Request) (*kv.Response, error
 		case interceptor == nil:
 			return n.site.store.executeRequest(request)
 		default:
-			return interceptor(ctx, n, request, func() (*kv.Response, error) { return n.site.store.executeRequest(request) })
+			return interceptor(ctx, n, request, func() (*kv.Response, error) {
+				return n.site.store.executeRequest(request)
+			})
 		}
 	}
 }
@@ -212,7 +218,8 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 	}
 	if faults.Restored {
 		// Below feature version 3 a restart raises the group epochs, so they outrank those of the migration.
-		notice.Assignment, notice.Linked, notice.ClusterEpoch = kv.Assignment{Cluster: notice.Cluster, Epoch: 1 << 32}, false, 1
+		notice.Assignment, notice.Linked, notice.ClusterEpoch = kv.Assignment{Cluster: notice.Cluster, Epoch: 1 << 32},
+			false, 1
 	}
 	if s.notice == nil || *s.notice != notice {
 		s.notice, update.Notice = &notice, &notice
@@ -235,7 +242,10 @@ func (s *session) pollUpdate() (*kv.Update, time.Duration) {
 func (s *session) GetFlow(kv.Flow, admission.SessionLoad) kv.Flow {
 	s.node.site.mutex.Lock()
 	defer s.node.site.mutex.Unlock()
-	return kv.Flow{Credit: cmp.Or(s.node.faults.Credit, kv.MaxCredit), HeartbeatInterval: kv.ActiveHeartbeatInterval, Delay: s.node.faults.AnnouncedDelay}
+	return kv.Flow{
+		Credit: cmp.Or(s.node.faults.Credit, kv.MaxCredit), HeartbeatInterval: kv.ActiveHeartbeatInterval,
+		Delay: s.node.faults.AnnouncedDelay,
+	}
 }
 
 func (s *session) Close() {

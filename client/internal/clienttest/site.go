@@ -20,7 +20,8 @@ const (
 	Target
 )
 
-// Timeout bounds every wait of a test. It detects a hang, and must well exceed the 16 s for which a client may defer an idle session.
+// Timeout bounds every wait of a test. It detects a hang, and must well exceed the 16 s for which a client may defer an
+// idle session.
 const Timeout = time.Minute
 
 var clusterNames = [...]kv.ClusterName{Source: "source", Target: "target"}
@@ -43,7 +44,8 @@ type Site struct {
 }
 
 // Interceptor replaces a node's Do. execute runs the request on the store.
-type Interceptor func(ctx context.Context, node *Node, request *kv.Request, execute func() (*kv.Response, error)) (*kv.Response, error)
+type Interceptor func(ctx context.Context, node *Node, request *kv.Request,
+	execute func() (*kv.Response, error)) (*kv.Response, error)
 
 // NewSite starts a site. It panics if it cannot listen.
 func NewSite() *Site {
@@ -129,7 +131,9 @@ func (s *Site) TrimHistory() { s.store.keys.Trim(s.GetRevision()) }
 
 // Assign announces a new assignment to cluster in every node's Notice.
 func (s *Site) Assign(cluster int) {
-	s.updateState(func() { s.assignment = kv.Assignment{Cluster: clusterNames[cluster], Epoch: s.assignment.Epoch + 1} })
+	s.updateState(func() {
+		s.assignment = kv.Assignment{Cluster: clusterNames[cluster], Epoch: s.assignment.Epoch + 1}
+	})
 }
 
 // Fence makes the store reject writes below the next assignment, to cluster, without announcing it.

@@ -65,24 +65,29 @@ func (s *store) applyRequest(request *kv.Request, response *kv.Response) (err er
 		}
 		s.leases[id], response.Leases = granted, []kv.Lease{granted}
 	case request.Revoke != nil:
-		if stored, found := s.leases[request.Revoke.ID]; !found || request.Revoke.ChecksGrant && request.Revoke.GrantID != stored.GrantID {
+		if stored, found := s.leases[request.Revoke.ID]; !found ||
+			request.Revoke.ChecksGrant && request.Revoke.GrantID != stored.GrantID {
 			return kv.ErrLeaseNotFound
 		}
 		delete(s.leases, request.Revoke.ID)
 		s.keys.DeleteLeaseKeys(request.Revoke.ID, 0)
 	case request.Renew != nil:
 		for _, id := range request.Renew.IDs {
-			response.Leases = append(response.Leases, kv.Lease{ID: id, TTLSeconds: s.leases[id].TTLSeconds, GrantID: s.leases[id].GrantID})
+			response.Leases = append(response.Leases,
+				kv.Lease{ID: id, TTLSeconds: s.leases[id].TTLSeconds, GrantID: s.leases[id].GrantID})
 		}
 	case request.InspectLease != nil:
 		stored := s.leases[request.InspectLease.ID]
-		response.Leases = []kv.Lease{{ID: request.InspectLease.ID, TTLSeconds: stored.TTLSeconds, GrantID: stored.GrantID}}
+		response.Leases = []kv.Lease{
+			{ID: request.InspectLease.ID, TTLSeconds: stored.TTLSeconds, GrantID: stored.GrantID},
+		}
 	default:
 		response.Result, _, err = s.keys.Execute(&request.Op, mvcc.Environment{
 			Compaction: s.compaction,
 			HasLease: func(id kv.LeaseID) bool {
 				stored, expected := s.leases[id], request.ExpectedLease
-				return stored.TTLSeconds != 0 && (expected == nil || id != expected.ID || stored.GrantID == expected.GrantID)
+				return stored.TTLSeconds != 0 &&
+					(expected == nil || id != expected.ID || stored.GrantID == expected.GrantID)
 			},
 		})
 	}

@@ -20,7 +20,8 @@ type infoKey struct{}
 
 // NewContext returns the parent of the lifetime of a lease with grantID.
 func NewContext(grantID kv.GrantID) context.Context {
-	return context.WithValue(context.Background(), infoKey{}, Info{GrantID: grantID, Tag: fmt.Sprintf("%016x", rand.Uint64())})
+	return context.WithValue(context.Background(), infoKey{},
+		Info{GrantID: grantID, Tag: fmt.Sprintf("%016x", rand.Uint64())})
 }
 
 // Get returns the Info of the lease with lifetime.

@@ -72,7 +72,8 @@ func (c *client) sendAttempt(r *request) {
 		return
 	}
 	a := &attempt{request: r, session: s, sentAt: c.GetTime()}
-	if r.attempt, s.attempts = a, append(s.attempts, a); len(s.attempts) == 1 {
+	r.attempt, s.attempts = a, append(s.attempts, a)
+	if len(s.attempts) == 1 {
 		c.Schedule(c.router.GetCheckDelay(s.id), func() {
 			if len(s.attempts) > 0 {
 				c.stepRouter()
@@ -112,7 +113,8 @@ func (c *client) endRequest(r *request, isCompleted bool) {
 	if r.isDone {
 		return
 	}
-	if r.isDone = true; r.attempt != nil {
+	r.isDone = true
+	if r.attempt != nil {
 		c.cancelAttempt(r.attempt)
 	}
 	c.recordOutcome(r, isCompleted)
@@ -184,7 +186,9 @@ func (c *client) executeAction(action route.Action) {
 	case route.Probe:
 		s.sendToNode(receiveCost, func() { s.sendUpdate(kv.Update{}) })
 	case route.Ping:
-		s.sendToNode(receiveCost+sendCost, func() { s.toClient.send(0, func() { c.router.HandlePong(s.id, c.GetTime()) }) })
+		s.sendToNode(receiveCost+sendCost, func() {
+			s.toClient.send(0, func() { c.router.HandlePong(s.id, c.GetTime()) })
+		})
 	case route.Reroute:
 		c.moveRequests(s)
 	}

@@ -75,7 +75,7 @@ type attempt struct {
 
 func newNode(s *site) *node {
 	n := &node{site: s, cpu: newResource(s.world), link: &link{resource: newResource(s.world)}}
-	n.scheduler.RefillTurns(1)
+	n.scheduler.RefillTokens(1)
 	n.runPeriodically(admission.SweepInterval, func() {
 		var shed []*admission.Ticket[*attempt]
 		shed, n.status.QueueDelay = n.scheduler.Sweep(n.GetTime())
@@ -86,9 +86,11 @@ func newNode(s *site) *node {
 	loadMeter := admission.NewMeter()
 	n.runPeriodically(loadInterval, func() {
 		n.load = loadMeter.RecordSample(admission.Sample{
-			At: n.GetTime(), Interval: loadInterval, SentCount: n.link.sentCount, RetransmittedCount: n.link.retransmittedCount,
-			ResponsiveSentCount: n.link.deliveredSentCount, ResponsiveRetransmittedCount: n.link.deliveredRetransmittedCount,
-			QueueDelay: n.scheduler.GetLocalDelay(), SharedSlowness: n.getSharedSlowness(),
+			At: n.GetTime(), Interval: loadInterval, SentCount: n.link.sentCount,
+			RetransmittedCount:           n.link.retransmittedCount,
+			ResponsiveSentCount:          n.link.deliveredSentCount,
+			ResponsiveRetransmittedCount: n.link.deliveredRetransmittedCount,
+			QueueDelay:                   n.scheduler.GetLocalDelay(), SharedSlowness: n.getSharedSlowness(),
 		})
 		n.sessions = slices.DeleteFunc(n.sessions, func(s *session) bool { return s.isClosedOnNode })
 		for _, s := range n.sessions {
@@ -128,7 +130,7 @@ func (n *node) admitAttempt(a *attempt) {
 	a.session.meter.BeginRequest(admission.WriteKind, n.GetTime())
 	a.ticket.Value = a
 	if n.scheduler.Add(&a.ticket, a.session.client.group.name, admission.Write, 1, n.GetTime) {
-		n.takeTurn(a)
+		n.takeToken(a)
 	} else if deadline := a.request.deadline; !deadline.IsZero() {
 		// The node counts the remaining time from its receipt of the request.
 		n.Schedule(deadline.Sub(a.sentAt), func() {
@@ -154,28 +156,28 @@ func (n *node) refuseAttempt(a *attempt) {
 
 func (n *node) startWaiting() {
 	for next := n.scheduler.TakeNext(n.GetTime); next != nil; next = n.scheduler.TakeNext(n.GetTime) {
-		n.takeTurn(next.Value)
+		n.takeToken(next.Value)
 	}
-	if n.scheduler.NeedsTurns(1) && !n.isRefilling {
+	if n.scheduler.NeedsTokens(1) && !n.isRefilling {
 		n.isRefilling = true
-		n.refillTurns(0)
+		n.refillTokens(0, n.GetTime())
 	}
 }
 
-func (n *node) refillTurns(yieldCount int) {
+func (n *node) refillTokens(yieldCount int, startedAt time.Time) {
 	n.cpu.addJob(0, func() {
-		if admission.MustYield(1, len(n.cpu.jobs), yieldCount) {
-			n.refillTurns(yieldCount + 1)
+		if admission.MustYield(1, len(n.cpu.jobs), yieldCount, n.GetTime().Sub(startedAt)) {
+			n.refillTokens(yieldCount+1, startedAt)
 			return
 		}
 		n.isRefilling = false
-		n.scheduler.RefillTurns(1)
+		n.scheduler.RefillTokens(1)
 		n.startWaiting()
 	})
 }
 
-// takeTurn executes a, or sends its reply.
-func (n *node) takeTurn(a *attempt) {
+// takeToken executes a, or sends its reply.
+func (n *node) takeToken(a *attempt) {
 	if a.isExecuted {
 		n.scheduler.Finish(&a.ticket, 0)
 		n.cpu.addJob(sendCost, func() { a.session.sendReply(a, false) })
@@ -205,7 +207,9 @@ func (n *node) sendEntryIfDue() {
 			}
 		}
 		for _, p := range n.peers {
-			p.to.send(len(attempts)*messageBytes, func() { p.node.cpu.addJob(entryCost, func() { p.from.send(0, acknowledge) }) })
+			p.to.send(len(attempts)*messageBytes, func() {
+				p.node.cpu.addJob(entryCost, func() { p.from.send(0, acknowledge) })
+			})
 		}
 	})
 }
@@ -214,10 +218,13 @@ func (n *node) applyEntry(attempts []*attempt) {
 	n.isEntryInFlight = false
 	for _, a := range attempts {
 		n.cpu.addJob(wakeCost, func() {
-			n.writeSample = headroom.Sample{Total: n.writeSample.Total + n.Now - a.startedAt, Count: n.writeSample.Count + 1}
+			n.writeSample = headroom.Sample{
+				Total: n.writeSample.Total + n.Now - a.startedAt, Count: n.writeSample.Count + 1,
+			}
 			n.scheduler.Finish(&a.ticket, 0)
-			if a.isExecuted = true; n.scheduler.AddReply(&a.ticket, n.GetTime) {
-				n.takeTurn(a)
+			a.isExecuted = true
+			if n.scheduler.AddReply(&a.ticket, n.GetTime) {
+				n.takeToken(a)
 			}
 			n.startWaiting()
 		})

@@ -36,8 +36,10 @@ func runSeeds(t *testing.T, scenario func(trial)) {
 }
 
 func (r trial) requireTrue(condition bool, failure string, observed period) {
-	if r.t.Helper(); !condition {
-		r.t.Errorf("at %v: %s: %v\nreplay: go test ./client/internal/overload -run %s -seed %d", r.Now, failure, observed, r.t.Name(), r.seed)
+	r.t.Helper()
+	if !condition {
+		r.t.Errorf("at %v: %s: %v\nreplay: go test ./client/internal/overload -run %s -seed %d", r.Now, failure,
+			observed, r.t.Name(), r.seed)
 	}
 }
 
@@ -64,7 +66,8 @@ func TestThroughputHoldsAtTwiceTheCapacity(t *testing.T) {
 					// The backlog of the busiest clients lasts until it expires.
 					r.runSeconds(1 + int(timeout/time.Second))
 					after := r.runSeconds(1)
-					r.requireTrue(after.longestWaits[g.name] < 100*time.Millisecond, "the overload outlasts its cause", after)
+					r.requireTrue(after.longestWaits[g.name] < 100*time.Millisecond, "the overload outlasts its cause",
+						after)
 				}
 			})
 		})
@@ -129,7 +132,8 @@ func TestCopyTakesOnlyTheHeadroom(t *testing.T) {
 			r.copyPages(n)
 		}
 		copying := r.runSeconds(8)
-		r.requireTrue(copying.getThroughput() > 0.97*g.load && copying.longestWaits[g.name] < 500*time.Millisecond, "the copy starves the clients", copying)
+		r.requireTrue(copying.getThroughput() > 0.97*g.load && copying.longestWaits[g.name] < 500*time.Millisecond,
+			"the copy starves the clients", copying)
 		fullCount := copying.secondCount * nodeCount * int(time.Second/pageInterval)
 		r.requireTrue(copying.pageCount > fullCount/5, "the copy leaves headroom unused", copying)
 		r.requireStable(copying)

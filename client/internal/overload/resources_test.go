@@ -45,7 +45,8 @@ func newResource(w *world) *resource {
 	r := &resource{speed: 1}
 	w.Repeat(0, virtual.Resolution, func() {
 		// A neighbour steals up to a tenth.
-		r.budget = min(r.budget, 0) + time.Duration(r.speed*float64(virtual.Resolution-w.drawDuration(virtual.Resolution/10)))
+		r.budget = min(r.budget, 0) +
+			time.Duration(r.speed*float64(virtual.Resolution-w.drawDuration(virtual.Resolution/10)))
 		for r.budget > 0 && len(r.jobs) > 0 {
 			next := r.jobs[0]
 			r.jobs, r.backlog, r.budget = r.jobs[1:], r.backlog-next.cost, r.budget-next.cost
@@ -68,7 +69,8 @@ type link struct {
 	deliveredSentCount, deliveredRetransmittedCount uint64
 }
 
-// pipe is one direction of a TCP connection. It has one segment in flight, and merges what is sent meanwhile into the next.
+// pipe is one direction of a TCP connection. It has one segment in flight, and merges what is sent meanwhile into the
+// next.
 type pipe struct {
 	*world
 	link       *link
@@ -98,12 +100,15 @@ func (p *pipe) transmitSegment(messages []func(), packetCount int, timeout time.
 		p.link.sentCount += uint64(packetCount)
 	}
 	// Arrivals within a step have no order, so the limit is fuzzy.
-	if delay := time.Duration(float64(p.link.backlog) / p.link.speed); delay > maxLinkDelay/2 && delay > maxLinkDelay/2+p.drawDuration(maxLinkDelay/2) {
+	if delay := time.Duration(float64(p.link.backlog) / p.link.speed); delay > maxLinkDelay/2 &&
+		delay > maxLinkDelay/2+p.drawDuration(maxLinkDelay/2) {
 		if p.isFromNode {
 			p.link.retransmittedCount += uint64(packetCount)
 			p.lostCount += uint64(packetCount)
 		}
-		p.Schedule(timeout, func() { p.transmitSegment(messages, packetCount, min(2*timeout, maxRetransmissionTimeout)) })
+		p.Schedule(timeout, func() {
+			p.transmitSegment(messages, packetCount, min(2*timeout, maxRetransmissionTimeout))
+		})
 		return
 	}
 	p.link.addJob(time.Duration(packetCount)*packetCost, func() {
@@ -116,7 +121,8 @@ func (p *pipe) transmitSegment(messages []func(), packetCount int, timeout time.
 			for _, deliver := range messages {
 				deliver()
 			}
-			if p.isBusy = false; len(p.messages) > 0 {
+			p.isBusy = false
+			if len(p.messages) > 0 {
 				p.sendSegment()
 			}
 		})

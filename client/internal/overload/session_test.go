@@ -28,8 +28,9 @@ type session struct {
 
 func dialSession(c *client, id route.SessionID, n *node) *session {
 	s := &session{
-		id: id, client: c, node: n, toNode: pipe{world: c.world, link: n.link}, toClient: pipe{world: c.world, link: n.link, isFromNode: true},
-		flow: kv.Flow{Credit: kv.MaxCredit, HeartbeatInterval: kv.ActiveHeartbeatInterval},
+		id: id, client: c, node: n, toNode: pipe{world: c.world, link: n.link},
+		toClient: pipe{world: c.world, link: n.link, isFromNode: true},
+		flow:     kv.Flow{Credit: kv.MaxCredit, HeartbeatInterval: kv.ActiveHeartbeatInterval},
 	}
 	c.current.dialCount++
 	s.toNode.send(0, func() {
@@ -38,7 +39,11 @@ func dialSession(c *client, id route.SessionID, n *node) *session {
 			c.router.HandleConnect(id)
 			s.sendToNode(dialCost, func() {
 				n.sessions = append(n.sessions, s)
-				s.sendUpdate(kv.Update{Notice: &kv.Notice{Cluster: "source", Assignment: kv.Assignment{Cluster: "source", Epoch: 1}, Serving: true}})
+				s.sendUpdate(kv.Update{
+					Notice: &kv.Notice{
+						Cluster: "source", Assignment: kv.Assignment{Cluster: "source", Epoch: 1}, Serving: true,
+					},
+				})
 			})
 		})
 	})

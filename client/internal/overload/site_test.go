@@ -18,7 +18,8 @@ const (
 	nodeCount = 3
 	// clusterWriteRate is the number of writes a second that saturates the cluster's CPU.
 	clusterWriteRate = nodeCount * nodeWriteRate
-	// A page of a copy takes pageCost on the node that serves it, and a node with headroom serves at least a fifth of one in pageInterval.
+	// A page of a copy takes pageCost on the node that serves it, and a node with headroom serves at least a fifth of
+	// one in pageInterval.
 	pageCost     = 6 * time.Millisecond
 	pageInterval = 10 * time.Millisecond
 	dataBytes    = 1 << 30
@@ -63,8 +64,10 @@ func (p *period) getThroughput() float64 {
 }
 
 func (p *period) add(other period) {
-	p.secondCount, p.completedCount, p.expiredCount = p.secondCount+other.secondCount, p.completedCount+other.completedCount, p.expiredCount+other.expiredCount
-	p.attemptCount, p.shedCount, p.dialCount = p.attemptCount+other.attemptCount, p.shedCount+other.shedCount, p.dialCount+other.dialCount
+	p.secondCount, p.completedCount, p.expiredCount = p.secondCount+other.secondCount,
+		p.completedCount+other.completedCount, p.expiredCount+other.expiredCount
+	p.attemptCount, p.shedCount, p.dialCount = p.attemptCount+other.attemptCount, p.shedCount+other.shedCount,
+		p.dialCount+other.dialCount
 	p.pageCount, p.longestCommit = p.pageCount+other.pageCount, max(p.longestCommit, other.longestCommit)
 	for name, wait := range other.longestWaits {
 		p.longestWaits[name] = max(p.longestWaits[name], wait)
@@ -72,8 +75,10 @@ func (p *period) add(other period) {
 }
 
 func (p period) String() string {
-	return fmt.Sprintf("throughput %3.0f%%, %d attempts, %d shed, %d expired, %d dials, %d pages, longest commit %v, longest waits %v",
-		100*p.getThroughput(), p.attemptCount, p.shedCount, p.expiredCount, p.dialCount, p.pageCount, p.longestCommit, p.longestWaits)
+	return fmt.Sprintf(
+		"throughput %3.0f%%, %d attempts, %d shed, %d expired, %d dials, %d pages, longest commit %v, longest waits %v",
+		100*p.getThroughput(), p.attemptCount, p.shedCount, p.expiredCount, p.dialCount, p.pageCount, p.longestCommit,
+		p.longestWaits)
 }
 
 func newPeriod(secondCount int) period {
@@ -88,7 +93,10 @@ func newSite(seed uint64, trace io.Writer) *site {
 	for _, n := range s.nodes {
 		for _, other := range s.nodes {
 			if other != n {
-				n.peers = append(n.peers, &peer{other, pipe{world: s.world, link: n.link, isFromNode: true}, pipe{world: s.world, link: other.link, isFromNode: true}})
+				n.peers = append(n.peers, &peer{
+					other, pipe{world: s.world, link: n.link, isFromNode: true},
+					pipe{world: s.world, link: other.link, isFromNode: true},
+				})
 			}
 		}
 	}
@@ -100,7 +108,10 @@ func (s *site) addGroup(name string, clientCount int) *group {
 	g := &group{name: name}
 	s.groups = append(s.groups, g)
 	for range clientCount {
-		c := &client{site: s, id: kv.ClientID(s.random.Uint64()), group: g, router: route.New([]int{nodeCount}, s.random.Uint64())}
+		c := &client{
+			site: s, id: kv.ClientID(s.random.Uint64()), group: g,
+			router: route.New([]int{nodeCount}, s.random.Uint64()),
+		}
 		g.clients = append(g.clients, c)
 		s.Schedule(s.drawDuration(2*time.Second), c.stepRouter)
 	}
@@ -167,7 +178,8 @@ func (s *site) copyPages(n *node) {
 		statuses = append(statuses, &member.status)
 	}
 	seed := headroom.Seed{DataBytes: dataBytes}
-	interval := max(replication.GetHeadroom(statuses).GetSeedInterval(seed), replication.GetHeadroom([]*replication.Status{&n.status}).GetSeedInterval(seed))
+	interval := max(replication.GetHeadroom(statuses).GetSeedInterval(seed),
+		replication.GetHeadroom([]*replication.Status{&n.status}).GetSeedInterval(seed))
 	nextAt := s.Now + n.copyRamp.LimitInterval(interval, 1)
 	n.cpu.addJob(pageCost, func() {
 		s.current.pageCount++

@@ -39,7 +39,8 @@ func BenchmarkCodec(b *testing.B) {
 	}{
 		{"put", &kv.Request{
 			Op: kv.Op{Put: &kv.PutRequest{Key: event.KV.Key, Value: event.KV.Value}},
-			ID: kv.RequestID{Writer: 1 << 63, Sequence: 900}, OldestPending: 900, Floor: 5_000_000, Group: "group_1", GroupEpoch: 1 << 32,
+			ID: kv.RequestID{Writer: 1 << 63, Sequence: 900}, OldestPending: 900, Floor: 5_000_000, Group: "group_1",
+			GroupEpoch: 1 << 32,
 		}},
 		{"update", &kv.Update{Watches: []kv.WatchEvents{{ID: 9, Events: []kv.Event{event}}}, Progress: 5_000_000}},
 		{"changes100", newChangeBatch(100)},

@@ -98,10 +98,12 @@ const maxScratchBytes = 8 << 20
 
 var scratchPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// Marshal returns the encoding of *pointerToStruct in one allocation. Appending to nil would allocate several times its size.
+// Marshal returns the encoding of *pointerToStruct in one allocation. Appending to nil would allocate several times its
+// size.
 func (f Format) Marshal(pointerToStruct any) []byte {
 	scratch := scratchPool.Get().(*[]byte)
-	if *scratch = f.Append((*scratch)[:0], pointerToStruct); cap(*scratch) > maxScratchBytes {
+	*scratch = f.Append((*scratch)[:0], pointerToStruct)
+	if cap(*scratch) > maxScratchBytes {
 		return *scratch
 	}
 	defer scratchPool.Put(scratch)

@@ -86,14 +86,18 @@ func TestRoundTrip(t *testing.T) {
 	t.Run("status", checkRandomRoundTrips[replication.Status])
 	for _, format := range formats {
 		checkRoundTrip(t, format, &tree{Children: []tree{{}, {Next: &tree{}}}, Pointers: []*leaf{{}, {Text: "a"}}})
-		checkRoundTrip(t, format, &allKinds{Leaf: leaf{Text: strings.Repeat("0123456", 100_000)}, Uint64s: make([]uint64, 200)})
+		checkRoundTrip(t, format, &allKinds{
+			Leaf: leaf{Text: strings.Repeat("0123456", 100_000)}, Uint64s: make([]uint64, 200),
+		})
 		checkRoundTrip(t, format, &replication.Empty{})
 		checkRoundTrip(t, format, newChangeBatch(3))
 	}
 }
 
 func TestV1MatchesProtobuf(t *testing.T) {
-	expected, err := proto.Marshal(&mvccpb.Event{Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: bytes.Repeat([]byte("k"), 300), CreateRevision: -5}})
+	expected, err := proto.Marshal(&mvccpb.Event{
+		Type: mvccpb.Event_DELETE, Kv: &mvccpb.KeyValue{Key: bytes.Repeat([]byte("k"), 300), CreateRevision: -5},
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -112,7 +116,8 @@ func TestV1MatchesProtobuf(t *testing.T) {
 
 func TestV2Encoding(t *testing.T) {
 	actual := codec.V2.Append(nil, &kv.Event{Type: kv.EventDelete, KV: kv.KeyValue{Key: []byte("k"), ModRevision: 3}})
-	if expected := []byte{0xf7, 1 << 2, 1, 2<<2 | 2, 1<<2 | 1, 1, 'k', 4 << 2, 6, 0, 0}; !bytes.Equal(actual, expected) {
+	if expected := []byte{0xf7, 1 << 2, 1, 2<<2 | 2, 1<<2 | 1, 1, 'k', 4 << 2, 6, 0, 0}; !bytes.Equal(actual,
+		expected) {
 		t.Fatalf("encoding = %x, expected %x", actual, expected)
 	}
 }
@@ -141,7 +146,8 @@ func TestAppendToDecodedBytesLeavesInputIntact(t *testing.T) {
 		if err := format.Unmarshal(input, &keys); err != nil {
 			t.Fatal(err)
 		}
-		if keys.Key = append(keys.Key, 0xff); !bytes.Equal(input, original) {
+		keys.Key = append(keys.Key, 0xff)
+		if !bytes.Equal(input, original) {
 			t.Fatalf("%s: input changed to %x", format, input)
 		}
 	}
@@ -173,7 +179,8 @@ func TestUnmarshalRejectsMalformedInput(t *testing.T) {
 			}{128}), &struct {
 				A int8 `field:"1"`
 			}{}, "overflows"},
-			{append(bytes.Clone(text[:len(text)-len("text")-int(format)]), bytes.Repeat([]byte{0xff}, 11)...), &leaf{}, "varint"},
+			{append(bytes.Clone(text[:len(text)-len("text")-int(format)]), bytes.Repeat([]byte{0xff}, 11)...), &leaf{},
+				"varint"},
 		} {
 			err := format.Unmarshal(test.input, test.target)
 			if !errors.Is(err, codec.ErrMalformed) || !strings.Contains(err.Error(), test.expected) {
@@ -195,7 +202,8 @@ func TestNestedCountsCannotMultiplyAllocation(t *testing.T) {
 		runtime.ReadMemStats(&before)
 		err := codec.V2.Unmarshal(input, &tree{})
 		runtime.ReadMemStats(&after)
-		if allocated := after.TotalAlloc - before.TotalAlloc; err == nil || !strings.Contains(err.Error(), "expands") || allocated > 32<<20 {
+		if allocated := after.TotalAlloc - before.TotalAlloc; err == nil || !strings.Contains(err.Error(), "expands") ||
+			allocated > 32<<20 {
 			t.Fatalf("allocated %d bytes with error %v", allocated, err)
 		}
 	}
@@ -256,7 +264,9 @@ func checkReencoding[T any](t *testing.T, format codec.Format, input []byte) {
 
 func fuzzFormat(f *testing.F, format codec.Format) {
 	f.Add(format.Append(nil, newChangeBatch(1)))
-	f.Add(format.Append(nil, &allKinds{Int8: -1, Floats: []float64{1}, Int16s: []int16{-300}, Leaves: []leaf{{Flag: true}}}))
+	f.Add(format.Append(nil, &allKinds{
+		Int8: -1, Floats: []float64{1}, Int16s: []int16{-300}, Leaves: []leaf{{Flag: true}},
+	}))
 	f.Add(format.Append(nil, &kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{{Txn: &kv.TxnRequest{}}}}}}))
 	f.Add([]byte{0b11, 1, 0b1001, 1, 'k', 6})
 	f.Fuzz(func(t *testing.T, input []byte) {

@@ -30,7 +30,10 @@ type decoder struct {
 }
 
 func newDecoder(data []byte) decoder {
-	return decoder{data: data, allocatableBytes: allocationBaseBytes + allocationRatio*uint64(len(data)), reservedBytes: UnreservedBytes}
+	return decoder{
+		data: data, allocatableBytes: allocationBaseBytes + allocationRatio*uint64(len(data)),
+		reservedBytes: UnreservedBytes,
+	}
 }
 
 func (d *decoder) failf(format string, arguments ...any) {

@@ -63,7 +63,8 @@ func TestV2LimitsTheDepthOfUnknownFields(t *testing.T) {
 func TestV2ReadsBitmapRecords(t *testing.T) {
 	var actual kv.Event
 	testsupport.RequireNoError(t, codec.V2.Unmarshal([]byte{0b11, 1, 0b1001, 1, 'k', 6}, &actual))
-	if difference := cmp.Diff(kv.Event{Type: kv.EventDelete, KV: kv.KeyValue{Key: []byte("k"), ModRevision: 3}}, actual); difference != "" {
+	if difference := cmp.Diff(kv.Event{Type: kv.EventDelete, KV: kv.KeyValue{Key: []byte("k"), ModRevision: 3}},
+		actual); difference != "" {
 		t.Fatalf("(-expected +actual):\n%s", difference)
 	}
 }

@@ -45,6 +45,35 @@ type structPlan struct {
 	structType reflect.Type
 	size       uintptr
 	fields     []valuePlan // indexed by field number minus 1
+	// probes has an element for each declared field, in order. An encoder reads the plans of only the nonzero ones.
+	probes []fieldProbe
+}
+
+// fieldProbe locates the bytes that are zero if a field is omitted: a scalar, a pointer or a length.
+type fieldProbe struct {
+	offset uint32
+	// size is 0 for a struct, which has no such bytes.
+	size       uint8
+	fieldIndex uint8
+}
+
+func newProbe(fieldIndex int, field *valuePlan) fieldProbe {
+	offset, size := field.offset, field.size
+	switch field.kind {
+	case kindString, kindBytes, kindSlice:
+		offset, size = offset+unsafe.Offsetof(sliceHeader{}.length), unsafe.Sizeof(sliceHeader{}.length)
+	case kindStruct:
+		size = 0
+	}
+	return fieldProbe{uint32(offset), uint8(size), uint8(fieldIndex)}
+}
+
+// isZero may return false for a zero field.
+func (p fieldProbe) isZero(base unsafe.Pointer) bool {
+	if p.size == 8 {
+		return *(*uint64)(unsafe.Add(base, p.offset)) == 0
+	}
+	return p.size == 1 && *(*uint8)(unsafe.Add(base, p.offset)) == 0
 }
 
 // sliceHeader has the memory layout of every slice.
@@ -86,6 +115,11 @@ func compileStruct(structType reflect.Type, compiled map[reflect.Type]*structPla
 	}
 	if len(plan.fields) == 0 && structType.NumField() > 0 {
 		panic(fmt.Sprintf("codec: %s has only unexported fields, so its value would be lost", structType))
+	}
+	for index := range plan.fields {
+		if field := &plan.fields[index]; field.kind != kindUnknown {
+			plan.probes = append(plan.probes, newProbe(index, field))
+		}
 	}
 	return plan
 }

@@ -29,7 +29,8 @@ const (
 	removedSuffix = " removed"
 )
 
-// schema holds a line "TYPE NUMBER NAME ENCODING" for each tagged field, and for each constant of an enumeration in one.
+// schema holds a line "TYPE NUMBER NAME ENCODING" for each tagged field, and for each constant of an enumeration in
+// one.
 type schema struct{ lines []string }
 
 func (s *schema) addPackage(checked *types.Package) {
@@ -41,7 +42,8 @@ func (s *schema) addPackage(checked *types.Package) {
 		if fields, isStruct := declared.Type().Underlying().(*types.Struct); isStruct {
 			for index := range fields.NumFields() {
 				if number := reflect.StructTag(fields.Tag(index)).Get("field"); number != "" {
-					s.addLine(declared.Type(), number, fields.Field(index).Name(), s.describeEncoding(fields.Field(index).Type()))
+					s.addLine(declared.Type(), number, fields.Field(index).Name(),
+						s.describeEncoding(fields.Field(index).Type()))
 				}
 			}
 		} else if checked.Name() == "mux" && (name == "FrameType" || name == "Method") {
@@ -85,16 +87,19 @@ func (s *schema) addConstants(enumeration *types.Named) {
 
 // loadSchema type-checks the source of each package of the module, because stored structs are often unexported.
 func loadSchema(t *testing.T) []string {
-	output, err := exec.Command("go", "list", "-export", "-deps", "-f", "{{.ImportPath}}\t{{.Export}}\t{{.Dir}}{{range .GoFiles}}\t{{.}}{{end}}", modulePath+"/cmd/cutover").Output()
+	output, err := exec.Command("go", "list", "-export", "-deps", "-f",
+		"{{.ImportPath}}\t{{.Export}}\t{{.Dir}}{{range .GoFiles}}\t{{.}}{{end}}", modulePath+"/cmd/cutover").Output()
 	testsupport.RequireNoError(t, err)
 	exportPaths, positions := map[string]string{}, token.NewFileSet()
-	config := types.Config{IgnoreFuncBodies: true, Importer: importer.ForCompiler(positions, "gc", func(path string) (io.ReadCloser, error) {
-		return os.Open(exportPaths[path])
-	})}
+	config := types.Config{IgnoreFuncBodies: true,
+		Importer: importer.ForCompiler(positions, "gc", func(path string) (io.ReadCloser, error) {
+			return os.Open(exportPaths[path])
+		})}
 	var result schema
 	for line := range strings.Lines(string(output)) { // Dependencies come first.
 		columns := strings.Split(strings.TrimSuffix(line, "\n"), "\t")
-		if exportPaths[columns[0]] = columns[1]; !strings.HasPrefix(columns[0], modulePath) {
+		exportPaths[columns[0]] = columns[1]
+		if !strings.HasPrefix(columns[0], modulePath) {
 			continue
 		}
 		var files []*ast.File
@@ -120,7 +125,9 @@ func listSchemaViolations(recorded, actual []string) (violations []string) {
 			continue
 		}
 		typeAndNumber := strings.Join(strings.Fields(line)[:2], " ") + " "
-		if index := slices.IndexFunc(actual, func(other string) bool { return strings.HasPrefix(other, typeAndNumber) }); index >= 0 {
+		if index := slices.IndexFunc(actual, func(other string) bool {
+			return strings.HasPrefix(other, typeAndNumber)
+		}); index >= 0 {
 			violations = append(violations, fmt.Sprintf("%q reuses the number of %q", actual[index], line))
 		}
 	}
@@ -132,7 +139,8 @@ func TestSchemaIsAppendOnly(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	recorded, actual := strings.Split(strings.TrimSpace(string(data)), "\n"), loadSchema(t)
 	if violations := listSchemaViolations(recorded, actual); violations != nil {
-		t.Fatalf("stored data and older builds would be misread:\n%s\nAfter a rename, edit the line in %s. After a removal, append %q to it.",
+		t.Fatalf("stored data and older builds would be misread:\n%s\n"+
+			"After a rename, edit the line in %s. After a removal, append %q to it.",
 			strings.Join(violations, "\n"), schemaPath, removedSuffix)
 	}
 	if *updateSchema {
@@ -168,7 +176,9 @@ func TestSchemaCheckFindsEachIncompatibleEdit(t *testing.T) {
 		"reused number":     {[]string{"}", "New bool `field:\"4\"`\n}"}, 1},
 		"inserted constant": {[]string{"KindB", "KindC\nKindB"}, 1},
 	} {
-		if violations := listSchemaViolations(recorded, describeSource(strings.NewReplacer(test.oldAndNew...).Replace(source))); len(violations) != test.expectedCount {
+		if violations := listSchemaViolations(recorded,
+			describeSource(strings.NewReplacer(test.oldAndNew...).Replace(source))); len(violations) !=
+			test.expectedCount {
 			t.Errorf("%s: violations = %q, expected %d", name, violations, test.expectedCount)
 		}
 	}

@@ -25,12 +25,14 @@ func appendTag(buffer []byte, fieldIndex int, field *valuePlan) []byte {
 }
 
 func appendStructV1(buffer []byte, plan *structPlan, base unsafe.Pointer) []byte {
-	for i := range plan.fields {
+	for _, probe := range plan.probes {
+		if probe.isZero(base) {
+			continue
+		}
+		i := int(probe.fieldIndex)
 		field := &plan.fields[i]
 		address := unsafe.Add(base, field.offset)
 		switch field.kind {
-		case kindUnknown:
-			continue
 		case kindString, kindBytes:
 			if value := getBytes(address); value != "" {
 				buffer = appendString(appendTag(buffer, i, field), value)
@@ -39,7 +41,8 @@ func appendStructV1(buffer []byte, plan *structPlan, base unsafe.Pointer) []byte
 			start := len(buffer)
 			buffer = appendTag(buffer, i, field)
 			lengthIndex := len(buffer)
-			if buffer = appendNestedV1(buffer, field.target, address); buffer[lengthIndex] == 0 {
+			buffer = appendNestedV1(buffer, field.target, address)
+			if buffer[lengthIndex] == 0 {
 				buffer = buffer[:start]
 			}
 		case kindPointer:
@@ -220,7 +223,8 @@ func (d *decoder) readPackedV1(field *valuePlan, slice *sliceHeader) {
 func (d *decoder) readElementV1(field *valuePlan, slice *sliceHeader, tag uint64) {
 	if slice.length == slice.capacity {
 		lookahead, count := decoder{data: d.data}, 1
-		for lookahead.skipValueV1(protowire.BytesType); len(lookahead.data) > 0 && lookahead.readVarint() == tag; count++ {
+		for lookahead.skipValueV1(protowire.BytesType); len(lookahead.data) > 0 &&
+			lookahead.readVarint() == tag; count++ {
 			lookahead.skipValueV1(protowire.BytesType)
 		}
 		if !d.growSlice(field, slice, count) {

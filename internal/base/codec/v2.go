@@ -44,18 +44,21 @@ func getTypeV2(valueKind kind) typeV2 {
 }
 
 func appendStructV2(buffer []byte, plan *structPlan, base unsafe.Pointer) []byte {
-	for i := range plan.fields {
-		field := &plan.fields[i]
-		address, tag := unsafe.Add(base, field.offset), byte(i+1)<<typeBits|byte(field.typeV2)
+	for _, probe := range plan.probes {
+		if probe.isZero(base) {
+			continue
+		}
+		field := &plan.fields[probe.fieldIndex]
+		address, tag := unsafe.Add(base, field.offset), (probe.fieldIndex+1)<<typeBits|byte(field.typeV2)
 		switch field.kind {
-		case kindUnknown:
 		case kindString, kindBytes:
 			if value := getBytes(address); value != "" {
 				buffer = appendString(append(buffer, tag), value)
 			}
 		case kindStruct:
 			start := len(buffer)
-			if buffer = appendStructV2(append(buffer, tag), field.target, address); buffer[start+1] == endOfStruct {
+			buffer = appendStructV2(append(buffer, tag), field.target, address)
+			if buffer[start+1] == endOfStruct {
 				buffer = buffer[:start]
 			}
 		case kindPointer:

@@ -31,7 +31,8 @@ func (q *Queue[T]) PopFront() T {
 	var zero T
 	item := q.items[q.head]
 	q.items[q.head] = zero
-	if q.head++; q.IsEmpty() {
+	q.head++
+	if q.IsEmpty() {
 		q.items, q.head = q.items[:0], 0
 		if cap(q.items) > maxIdleLength {
 			q.items = nil

@@ -16,7 +16,8 @@ const (
 	minGarbageShare, maxGarbageShare = 0.4, 0.7
 	// minHeapBytes is the live heap that a smaller one counts as.
 	minHeapBytes = 192 << 20
-	// Beyond largeHeapBytes, a heap is mostly keys and values, which cost a collection nothing. Only largeHeapShare of that counts.
+	// Beyond largeHeapBytes, a heap is mostly keys and values, which cost a collection nothing. Only largeHeapShare of
+	// that counts.
 	largeHeapBytes, largeHeapShare = 1536 << 20, 0.2
 	// A cycle's cost follows the goroutines and connections, not the bytes. So the next one also waits
 	// for the same share of restInterval, unless the garbage reaches that share of burstBytes.
@@ -63,7 +64,8 @@ func getGarbageLimit(liveBytes, share float64, elapsed time.Duration) float64 {
 	return share * max(minBytes, min(liveBytes, largeHeapBytes+largeHeapShare*(liveBytes-largeHeapBytes)))
 }
 
-// isIdleCollectionDue reports whether garbageBytes, allocated in elapsed, start a collection before getGarbageLimit does.
+// isIdleCollectionDue reports whether garbageBytes, allocated in elapsed, start a collection before getGarbageLimit
+// does.
 func isIdleCollectionDue(liveBytes, garbageBytes, share float64, elapsed time.Duration, goroutineCount int) bool {
 	return goroutineCount < idleGoroutineCount && garbageBytes < idleBytesPerSecond*elapsed.Seconds() &&
 		garbageBytes > share*max(idleHeapBytes, liveBytes)

@@ -38,7 +38,8 @@ func TestIdleCollection(t *testing.T) {
 		{2, 9, 10 * time.Second, 10_000, false},
 		{600, 200, time.Hour, 100, false},
 	} {
-		if actual := isIdleCollectionDue(test.liveMiB*(1<<20), test.garbageMiB*(1<<20), 0.5, test.elapsed, test.goroutineCount); actual != test.expected {
+		if actual := isIdleCollectionDue(test.liveMiB*(1<<20), test.garbageMiB*(1<<20), 0.5, test.elapsed,
+			test.goroutineCount); actual != test.expected {
 			t.Errorf("%+v: a collection is due: %t", test, actual)
 		}
 	}

@@ -19,7 +19,8 @@ func UseHugePages(maxBytes uint64) {
 		return
 	}
 	// A mapping near the size of the machine's memory would be refused, which is fatal.
-	byteCount := min(maxBytes, uint64(system.Totalram)*uint64(system.Unit)/8) //nolint:unconvert // Totalram is narrower on 32-bit systems.
+	//nolint:unconvert // Totalram is narrower on 32-bit systems.
+	byteCount := min(maxBytes, uint64(system.Totalram)*uint64(system.Unit)/8)
 	// The allocation would start a collection of its own, on every thread.
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	adviseHugePages(int(byteCount))

@@ -36,11 +36,13 @@ func TestCountersAndSocketsCountTheSegmentsOfAConnection(t *testing.T) {
 		}
 	}))
 	// Each byte takes one segment, and at most one more for its acknowledgement.
-	if found.SegmentCount < 2*roundTripCount || found.SegmentCount > 5*roundTripCount || found.Inode == 0 || found.Cookie == 0 {
+	if found.SegmentCount < 2*roundTripCount || found.SegmentCount > 5*roundTripCount || found.Inode == 0 ||
+		found.Cookie == 0 {
 		t.Errorf("the socket is %+v after %d round trips", found, roundTripCount)
 	}
 	after, err := ReadCounters()
-	if err != nil || after.SegmentCount-before.SegmentCount < 4*roundTripCount || after.CPUSeconds <= after.StolenSeconds {
+	if err != nil || after.SegmentCount-before.SegmentCount < 4*roundTripCount ||
+		after.CPUSeconds <= after.StolenSeconds {
 		t.Errorf("the counters went from %+v to %+v; error: %v", before, after, err)
 	}
 }

@@ -18,7 +18,8 @@ const (
 	// attributeInfo is INET_DIAG_INFO, whose payload is a tcp_info.
 	attributeInfo = 2
 	// connectedStates leaves out the states whose sockets have no counters.
-	connectedStates = 0xfff &^ (1<<unix.BPF_TCP_LISTEN | 1<<unix.BPF_TCP_TIME_WAIT | 1<<unix.BPF_TCP_SYN_RECV | 1<<unix.BPF_TCP_CLOSE)
+	connectedStates = 0xfff &^ (1<<unix.BPF_TCP_LISTEN | 1<<unix.BPF_TCP_TIME_WAIT | 1<<unix.BPF_TCP_SYN_RECV |
+		1<<unix.BPF_TCP_CLOSE)
 
 	sentOffset     = int(unsafe.Offsetof(unix.TCPInfo{}.Segs_out))
 	receivedOffset = int(unsafe.Offsetof(unix.TCPInfo{}.Segs_in))
@@ -48,7 +49,10 @@ func VisitSockets(visit func(Socket)) error {
 		States                          uint32
 		_                               [requestBytes - 8]byte
 	}{
-		Header: unix.NlMsghdr{Len: unix.SizeofNlMsghdr + requestBytes, Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP},
+		Header: unix.NlMsghdr{
+			Len: unix.SizeofNlMsghdr + requestBytes, Type: unix.SOCK_DIAG_BY_FAMILY,
+			Flags: unix.NLM_F_REQUEST | unix.NLM_F_DUMP,
+		},
 		Family: unix.AF_INET, Protocol: unix.IPPROTO_TCP, Extensions: 1 << (attributeInfo - 1), States: connectedStates,
 	})
 	if err != nil {
@@ -95,7 +99,8 @@ func parseSocket(data []byte) (Socket, bool) {
 		if length < unix.SizeofRtAttr || offset+length > len(data) {
 			break
 		}
-		if info := data[offset+unix.SizeofRtAttr : offset+length]; kind == attributeInfo && len(info) >= max(sentOffset, receivedOffset)+4 {
+		if info := data[offset+unix.SizeofRtAttr : offset+length]; kind == attributeInfo &&
+			len(info) >= max(sentOffset, receivedOffset)+4 {
 			return Socket{
 				Local:  netip.AddrPortFrom(netip.AddrFrom4([4]byte(data[8:])), binary.BigEndian.Uint16(data[4:])),
 				Remote: netip.AddrPortFrom(netip.AddrFrom4([4]byte(data[24:])), binary.BigEndian.Uint16(data[6:])),

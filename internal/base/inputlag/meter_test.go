@@ -6,14 +6,17 @@ import (
 )
 
 func TestPauseIsLagForAsLongAgainAndAtMostTheGrace(t *testing.T) {
-	for pause, expectedGrace := range map[time.Duration]time.Duration{time.Second: time.Second, time.Minute: maxPauseGrace} {
+	for pause, expectedGrace := range map[time.Duration]time.Duration{
+		time.Second: time.Second, time.Minute: maxPauseGrace,
+	} {
 		var meter Meter
 		resumedAt := meter.RecordMarker(time.Second, time.Second) + pause
 		dueAt := meter.RecordMarker(resumedAt, resumedAt)
 		if lag := meter.GetLag(dueAt); dueAt != resumedAt+expectedGrace || lag < pause {
 			t.Errorf("after a pause of %v the grace is %v, and the lag then %v", pause, dueAt-resumedAt, lag)
 		}
-		if meter.RecordMarker(dueAt, dueAt); meter.GetLag(dueAt+MarkerInterval) != 0 {
+		meter.RecordMarker(dueAt, dueAt)
+		if meter.GetLag(dueAt+MarkerInterval) != 0 {
 			t.Errorf("the lag is %v after a punctual marker, expected 0", meter.GetLag(dueAt+MarkerInterval))
 		}
 	}

@@ -64,7 +64,8 @@ func appendRevisionKey(buffer []byte, revision kv.Revision, index uint64) []byte
 
 func decodeRevisionKey(key []byte) (revision kv.Revision, isTombstone bool, err error) {
 	isTombstone = len(key) == revisionKeyBytes+1 && key[revisionKeyBytes] == tombstoneMark
-	if len(key) != revisionKeyBytes && !isTombstone || key[8] != '_' || binary.BigEndian.Uint64(key) > uint64(MaxRevision) {
+	if len(key) != revisionKeyBytes && !isTombstone || key[8] != '_' ||
+		binary.BigEndian.Uint64(key) > uint64(MaxRevision) {
 		return 0, false, newInvalidError("%.32x is not a revision from 0 to %d", key, MaxRevision)
 	}
 	return kv.Revision(binary.BigEndian.Uint64(key)), isTombstone, nil
@@ -115,8 +116,9 @@ func decodeEvent(key, value []byte) (kv.Event, error) {
 	case isTombstone:
 		return kv.Event{Type: kv.EventDelete, KV: kv.KeyValue{Key: pair.Key, ModRevision: revision}}, nil
 	case pair.ModRevision != revision || pair.CreateRevision < 1 || pair.CreateRevision > revision || pair.Version < 1:
-		return kv.Event{}, newInvalidError("key %.64q at revision %d has create_revision %d, mod_revision %d and version %d",
-			pair.Key, revision, pair.CreateRevision, pair.ModRevision, pair.Version)
+		return kv.Event{},
+			newInvalidError("key %.64q at revision %d has create_revision %d, mod_revision %d and version %d",
+				pair.Key, revision, pair.CreateRevision, pair.ModRevision, pair.Version)
 	}
 	return kv.Event{Type: kv.EventPut, KV: pair}, nil
 }
@@ -139,7 +141,8 @@ func decodeLease(key, value []byte) (lease Lease, err error) {
 			lease.Extension = data
 		}
 	})
-	if err == nil && (len(key) != 8 || binary.BigEndian.Uint64(key) != uint64(lease.ID) || lease.ID == 0 || lease.TTLSeconds < 0) {
+	if err == nil && (len(key) != 8 || binary.BigEndian.Uint64(key) != uint64(lease.ID) || lease.ID == 0 ||
+		lease.TTLSeconds < 0) {
 		err = newInvalidError("the lease at key %.32x has id %x and a TTL of %d s", key, lease.ID, lease.TTLSeconds)
 	}
 	return lease, err

@@ -5,7 +5,8 @@ import (
 	"hash/fnv"
 )
 
-// The layout of bbolt's format version 2, as a little-endian machine writes it. A node of a tree is a page and its overflow pages.
+// The layout of bbolt's format version 2, as a little-endian machine writes it. A node of a tree is a page and its
+// overflow pages.
 //
 //	page header     id (8 bytes), flags (2), element count (2), overflow page count (4)
 //	leaf element    flags (4), offset of the key from this element (4), key length (4), value length (4)

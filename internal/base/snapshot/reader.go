@@ -13,8 +13,9 @@ import (
 )
 
 // ErrAuthEnabled refuses a snapshot whose permissions would be lost without notice.
-var ErrAuthEnabled = errors.New("the snapshot has etcd's authentication enabled, and its users and roles would not be enforced; " +
-	"run `etcdctl auth disable` and save another")
+var ErrAuthEnabled = errors.New(
+	"the snapshot has etcd's authentication enabled, and its users and roles would not be enforced; " +
+		"run `etcdctl auth disable` and save another")
 
 // alarmNames holds the values of etcdserverpb.AlarmType.
 var alarmNames = map[int64]string{1: "NOSPACE", 2: "CORRUPT"}
@@ -22,11 +23,13 @@ var alarmNames = map[int64]string{1: "NOSPACE", 2: "CORRUPT"}
 // Reader reads a snapshot of this package or of etcd 3.4 to 3.7. It is safe for concurrent use.
 // Whatever the file holds, a scan takes linear time, and memory for one node of a tree.
 type Reader struct {
-	// Compaction is the compaction revision, or 0. If etcd had not finished that compaction, the file also holds some events that it removes.
+	// Compaction is the compaction revision, or 0. If etcd had not finished that compaction, the file also holds some
+	// events that it removes.
 	Compaction kv.Revision
 	// Alarms names the kinds of the active alarms.
 	Alarms []string
-	// Metadata is Contents.Metadata. It is nil if etcd has modified the database since, and so is every Lease.Extension.
+	// Metadata is Contents.Metadata. It is nil if etcd has modified the database since, and so is every
+	// Lease.Extension.
 	Metadata []byte
 
 	database     *database
@@ -53,7 +56,8 @@ func NewReader(file io.ReaderAt, byteCount int64) (*Reader, error) {
 	}
 	buckets := map[string]tree{}
 	err = d.scanTree(tree{root: d.Root}, func(bucket element) (err error) {
-		if name := string(bucket.key); slices.Contains([]string{keyBucket, leaseBucket, metaBucket, alarmBucket, authBucket, extensionBucket}, name) {
+		if name := string(bucket.key); slices.Contains([]string{keyBucket, leaseBucket, metaBucket, alarmBucket,
+			authBucket, extensionBucket}, name) {
 			buckets[name], err = decodeBucket(bucket)
 		}
 		return err
@@ -82,7 +86,8 @@ func checkHash(file io.ReaderAt, byteCount, pageBytes int64) error {
 			"which can lack writes that are only in the member's log; use `etcdctl snapshot save`")
 	}
 	hash, stored := sha256.New(), make([]byte, sha256.Size)
-	if _, err := io.CopyBuffer(hash, io.NewSectionReader(file, 0, byteCount-sha256.Size), make([]byte, 256<<10)); err != nil {
+	if _, err := io.CopyBuffer(hash, io.NewSectionReader(file, 0, byteCount-sha256.Size),
+		make([]byte, 256<<10)); err != nil {
 		return err
 	}
 	if _, err := io.ReadFull(io.NewSectionReader(file, byteCount-sha256.Size, sha256.Size), stored); err != nil {
@@ -126,8 +131,9 @@ func (r *Reader) readMetadata(setting element) error {
 	return nil
 }
 
-// ScanEvents passes every stored event to visit, in the order of revisions, and returns an error of visit. The event is valid only
-// during that call. From Compaction on the events are complete. Before it, the last event of each key tells its state.
+// ScanEvents passes every stored event to visit, in the order of revisions, and returns an error of visit. The event is
+// valid only during that call. From Compaction on the events are complete. Before it, the last event of each key tells
+// its state.
 func (r *Reader) ScanEvents(visit func(*kv.Event, Location) error) error {
 	var event kv.Event
 	return r.database.scanTree(r.keys, func(stored element) (err error) {
@@ -146,7 +152,8 @@ func (r *Reader) ReadEvent(location Location, buffer []byte) (kv.Event, error) {
 	return decodeEvent(buffer[:location.keyBytes], buffer[location.keyBytes:])
 }
 
-// ScanLeases passes every lease to visit, and returns an error of visit. Lease.Extension is valid only during that call.
+// ScanLeases passes every lease to visit, and returns an error of visit. Lease.Extension is valid only during that
+// call.
 func (r *Reader) ScanLeases(visit func(Lease) error) error {
 	return r.database.scanTree(r.leases, func(stored element) error {
 		lease, err := decodeLease(stored.key, stored.value)

@@ -46,7 +46,8 @@ func decodeFile(data []byte) (decoded decodedFile, err error) {
 	}
 	return decoded, errors.Join(decoded.ScanEvents(func(event *kv.Event, location Location) error {
 		located, err := decoded.ReadEvent(location, make([]byte, location.GetByteCount()))
-		if err != nil || !bytes.Equal(appendEvent(nil, &located), appendEvent(nil, event)) || located.KV.ModRevision != event.KV.ModRevision {
+		if err != nil || !bytes.Equal(appendEvent(nil, &located), appendEvent(nil, event)) ||
+			located.KV.ModRevision != event.KV.ModRevision {
 			panic(fmt.Sprintf("location %+v holds %+v with error %v, expected %+v", location, located, err, event))
 		}
 		decoded.events = append(decoded.events, located)
@@ -93,7 +94,8 @@ func updateWithBbolt(t *testing.T, data []byte, update func(*bbolt.Tx) error) []
 		return err
 	}
 	var output bytes.Buffer
-	testsupport.RequireNoError(t, errors.Join(database.View(checkDatabase), database.Update(update), database.View(checkDatabase)))
+	testsupport.RequireNoError(t,
+		errors.Join(database.View(checkDatabase), database.Update(update), database.View(checkDatabase)))
 	testsupport.RequireNoError(t, database.View(func(transaction *bbolt.Tx) error {
 		_, err := transaction.WriteTo(&output)
 		return err
@@ -110,7 +112,8 @@ func newEvents(count, valueBytes int) (events []kv.Event) {
 			continue
 		}
 		pair.CreateRevision, pair.Version, pair.Lease = 2, int64(1+index), kv.LeaseID(index%3-1)
-		if pair.Value = bytes.Repeat([]byte{byte(index)}, valueBytes); index%1000 == 1 {
+		pair.Value = bytes.Repeat([]byte{byte(index)}, valueBytes)
+		if index%1000 == 1 {
 			pair.Value = make([]byte, 3*writtenPageBytes)
 		}
 		events = append(events, kv.Event{KV: pair})
@@ -120,7 +123,8 @@ func newEvents(count, valueBytes int) (events []kv.Event) {
 
 func TestStockSnapshotsAreRead(t *testing.T) {
 	expected := []string{
-		"3 put b=1 created 3 version 1", "4 put a=2 created 2 version 2", "5 put e=1 created 5 version 1", "6 put leased=1 created 6 version 1",
+		"3 put b=1 created 3 version 1", "4 put a=2 created 2 version 2", "5 put e=1 created 5 version 1",
+		"6 put leased=1 created 6 version 1",
 		"7 put d=1 created 7 version 1", "7 put c=1 created 7 version 1", "7 delete b",
 		"8 put large=" + strings.Repeat("0", 10_000) + " created 8 version 1", "9 put c=2 created 7 version 2",
 	}
@@ -130,7 +134,8 @@ func TestStockSnapshotsAreRead(t *testing.T) {
 		var actual []string
 		for _, event := range decoded.events {
 			pair := event.KV
-			text := fmt.Sprintf("%d put %s=%s created %d version %d", pair.ModRevision, pair.Key, pair.Value, pair.CreateRevision, pair.Version)
+			text := fmt.Sprintf("%d put %s=%s created %d version %d", pair.ModRevision, pair.Key, pair.Value,
+				pair.CreateRevision, pair.Version)
 			if event.Type == kv.EventDelete {
 				text = fmt.Sprintf("%d delete %s", pair.ModRevision, pair.Key)
 			}
@@ -143,8 +148,10 @@ func TestStockSnapshotsAreRead(t *testing.T) {
 		for _, lease := range decoded.leases {
 			ttlByID[lease.ID] = lease.TTLSeconds
 		}
-		if len(ttlByID) != 2 || ttlByID[decoded.events[3].KV.Lease] != 3600 || decoded.Compaction != 5 || decoded.Metadata != nil {
-			t.Errorf("etcd %s: leases %v, compaction %d, metadata %q", version, ttlByID, decoded.Compaction, decoded.Metadata)
+		if len(ttlByID) != 2 || ttlByID[decoded.events[3].KV.Lease] != 3600 || decoded.Compaction != 5 ||
+			decoded.Metadata != nil {
+			t.Errorf("etcd %s: leases %v, compaction %d, metadata %q", version, ttlByID, decoded.Compaction,
+				decoded.Metadata)
 		}
 	}
 }
@@ -154,12 +161,16 @@ func TestWrittenFileIsReadByBboltAndByReader(t *testing.T) {
 	for _, count := range []int{0, 1, 2, branchFanOut, branchFanOut + 1, branchFanOut*branchFanOut + 1} {
 		events := newEvents(count, writtenPageBytes/2)
 		leases := []Lease{{ID: 7, TTLSeconds: 5, Extension: []byte("group")}, {ID: -1, TTLSeconds: 9}}
-		data := encodeFile(t, Contents{Revision: kv.Revision(1 + (count+2)/3), Leases: leases, Metadata: []byte("ours")}, events)
+		data := encodeFile(t, Contents{
+			Revision: kv.Revision(1 + (count+2)/3), Leases: leases, Metadata: []byte("ours"),
+		}, events)
 		decoded, err := decodeFile(data)
 		testsupport.RequireNoError(t, err)
 		if !slices.EqualFunc(events, decoded.events, func(a, b kv.Event) bool { return reflect.DeepEqual(a, b) }) ||
-			!cmp.Equal(leases, decoded.leases, cmpopts.EquateEmpty()) || string(decoded.Metadata) != "ours" || decoded.Compaction != 0 {
-			t.Fatalf("%d events: read %d events, leases %v and %+v", count, len(decoded.events), decoded.leases, decoded.Reader)
+			!cmp.Equal(leases, decoded.leases, cmpopts.EquateEmpty()) || string(decoded.Metadata) != "ours" ||
+			decoded.Compaction != 0 {
+			t.Fatalf("%d events: read %d events, leases %v and %+v", count, len(decoded.events), decoded.leases,
+				decoded.Reader)
 		}
 		// Deleting the events from the end, as a compaction may, makes bbolt rebalance the last branches.
 		emptied := updateWithBbolt(t, data, func(transaction *bbolt.Tx) error {
@@ -169,8 +180,10 @@ func TestWrittenFileIsReadByBboltAndByReader(t *testing.T) {
 				var stored mvccpb.KeyValue
 				expected := events[len(keys)].KV
 				keys = append(keys, bytes.Clone(key))
-				if err := proto.Unmarshal(value, &stored); err != nil || !bytes.Equal(stored.Key, expected.Key) || !bytes.Equal(stored.Value, expected.Value) ||
-					stored.Version != expected.Version || stored.Lease != int64(expected.Lease) || stored.CreateRevision != int64(expected.CreateRevision) {
+				if err := proto.Unmarshal(value, &stored); err != nil || !bytes.Equal(stored.Key, expected.Key) ||
+					!bytes.Equal(stored.Value, expected.Value) ||
+					stored.Version != expected.Version || stored.Lease != int64(expected.Lease) ||
+					stored.CreateRevision != int64(expected.CreateRevision) {
 					return fmt.Errorf("bbolt read key %q, expected %q: %w", stored.Key, expected.Key, err)
 				}
 				return nil
@@ -181,8 +194,10 @@ func TestWrittenFileIsReadByBboltAndByReader(t *testing.T) {
 			return err
 		})
 		decoded, err = decodeFile(emptied)
-		if err != nil || len(decoded.events) != count/2 || decoded.Metadata != nil || decoded.leases[0].Extension != nil {
-			t.Fatalf("%d events: after bbolt's commit, read %d events, metadata %q and error %v", count, len(decoded.events), decoded.Metadata, err)
+		if err != nil || len(decoded.events) != count/2 || decoded.Metadata != nil ||
+			decoded.leases[0].Extension != nil {
+			t.Fatalf("%d events: after bbolt's commit, read %d events, metadata %q and error %v", count,
+				len(decoded.events), decoded.Metadata, err)
 		}
 	}
 }
@@ -251,7 +266,9 @@ func TestCraftedTreeIsRefused(t *testing.T) {
 		crafted := bytes.Clone(data[:len(data)-sha256.Size])
 		littleEndian.PutUint32(crafted[change.offset:], change.value)
 		_, err := decodeFile(appendHash(crafted))
-		if !errors.Is(err, ErrInvalid) || !slices.ContainsFunc(strings.Split(expected, "|"), func(text string) bool { return strings.Contains(err.Error(), text) }) {
+		if !errors.Is(err, ErrInvalid) || !slices.ContainsFunc(strings.Split(expected, "|"), func(text string) bool {
+			return strings.Contains(err.Error(), text)
+		}) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
@@ -259,7 +276,10 @@ func TestCraftedTreeIsRefused(t *testing.T) {
 
 // FuzzReader changes a valid database, and repairs its checksums so that the trees are reached.
 func FuzzReader(f *testing.F) {
-	databases := [][]byte{readFixture(f, "3.4"), readFixture(f, "3.7"), encodeFile(f, Contents{Revision: 11, Metadata: []byte("ours")}, newEvents(30, 500))}
+	databases := [][]byte{
+		readFixture(f, "3.4"), readFixture(f, "3.7"),
+		encodeFile(f, Contents{Revision: 11, Metadata: []byte("ours")}, newEvents(30, 500)),
+	}
 	for index := range databases {
 		for page := range 8 {
 			f.Add(uint8(index), []byte{byte(page), 16, 0, 1, byte(page), 10, 0, 200})
@@ -270,7 +290,8 @@ func FuzzReader(f *testing.F) {
 		data := bytes.Clone(original[:len(original)-sha256.Size])
 		// A change is a page, an offset in it, and a byte.
 		for ; len(changes) >= 4; changes = changes[4:] {
-			data[(int(changes[0])*writtenPageBytes+int(littleEndian.Uint16(changes[1:]))%writtenPageBytes)%len(data)] = changes[3]
+			offset := int(changes[0])*writtenPageBytes + int(littleEndian.Uint16(changes[1:]))%writtenPageBytes
+			data[offset%len(data)] = changes[3]
 		}
 		for page := range metaPageCount {
 			hash, fields := fnv.New64a(), data[page*writtenPageBytes+pageHeaderBytes:]

@@ -10,7 +10,8 @@ import (
 const (
 	minPageBytes = 512
 	maxPageBytes = 64 << 10
-	// maxNodeBytes bounds the memory of a scan. A leaf of etcd holds a few values of at most its request limit, by default 1.5 MiB.
+	// maxNodeBytes bounds the memory of a scan. A leaf of etcd holds a few values of at most its request limit, by
+	// default 1.5 MiB.
 	maxNodeBytes = 64 << 20
 	// maxTreeDepth is more than a tree of 2^32 pages can have.
 	maxTreeDepth = 32
@@ -46,13 +47,16 @@ func openDatabase(file io.ReaderAt, byteCount int64) (*database, error) {
 			return nil, newInvalidError("its %d bytes do not include meta page %d", byteCount, index)
 		}
 		var next meta
-		if err := binary.Read(io.NewSectionReader(file, offset+pageHeaderBytes, metaPageBytes), littleEndian, &next); err != nil {
+		if err := binary.Read(io.NewSectionReader(file, offset+pageHeaderBytes, metaPageBytes), littleEndian,
+			&next); err != nil {
 			return nil, err
 		}
 		switch {
 		case next.Magic != metaMagic || next.Version != formatVersion || next.Checksum != next.computeChecksum():
-			return nil, newInvalidError("page %d is not a meta page of a little-endian bbolt database of format %d", index, formatVersion)
-		case next.PageBytes < minPageBytes || next.PageBytes > maxPageBytes || index > 0 && next.PageBytes != d.PageBytes:
+			return nil, newInvalidError("page %d is not a meta page of a little-endian bbolt database of format %d",
+				index, formatVersion)
+		case next.PageBytes < minPageBytes || next.PageBytes > maxPageBytes ||
+			index > 0 && next.PageBytes != d.PageBytes:
 			return nil, newInvalidError("meta page %d states a page size of %d bytes", index, next.PageBytes)
 		case index == 0 || next.TransactionID > d.TransactionID:
 			d.meta = next
@@ -181,15 +185,20 @@ func (s *treeScan) scanLeaf(node []byte, offset int64) error {
 		keyStart := int64(pageHeaderBytes+index*elementBytes) + getField(1)
 		valueStart := keyStart + getField(2)
 		if keyStart < end || valueStart+getField(3) > int64(len(node)) {
-			return newInvalidError("element %d of the node at offset %d overlaps another or the node's end", index, offset)
+			return newInvalidError("element %d of the node at offset %d overlaps another or the node's end", index,
+				offset)
 		}
 		end = valueStart + getField(3)
 		key := node[keyStart:valueStart]
 		if bytes.Compare(key, s.previousKey) <= 0 {
-			return newInvalidError("key %.32x of the node at offset %d does not follow key %.32x", key, offset, s.previousKey)
+			return newInvalidError("key %.32x of the node at offset %d does not follow key %.32x", key, offset,
+				s.previousKey)
 		}
 		s.previousKey = append(s.previousKey[:0], key...)
-		next := element{key: key, value: node[valueStart:end], offset: offset + keyStart, isBucket: getField(0)&bucketElementFlag != 0}
+		next := element{
+			key: key, value: node[valueStart:end], offset: offset + keyStart,
+			isBucket: getField(0)&bucketElementFlag != 0,
+		}
 		if err := s.visit(next); err != nil {
 			return err
 		}

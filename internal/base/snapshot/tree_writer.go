@@ -46,7 +46,8 @@ func (w *treeWriter) writePreamble(root, pageCount pageID) {
 			Root: root, Freelist: metaPageCount, PageCount: pageCount, TransactionID: uint64(id),
 		}
 		contents.Checksum = contents.computeChecksum()
-		page, _ := binary.Append(appendPageHeader(nil, id, metaPageFlag, 0, 0), littleEndian, contents) // meta has a fixed size.
+		// meta has a fixed size.
+		page, _ := binary.Append(appendPageHeader(nil, id, metaPageFlag, 0, 0), littleEndian, contents)
 		w.writePages(page)
 	}
 	w.writePages(appendPageHeader(nil, metaPageCount, freelistPageFlag, 0, 0))
@@ -57,7 +58,8 @@ func countPages(byteCount int) int { return (byteCount + writtenPageBytes - 1) /
 // writePages pads contents to whole pages.
 func (w *treeWriter) writePages(contents []byte) {
 	count := countPages(len(contents))
-	w.buffer = append(contents, make([]byte, count*writtenPageBytes-len(contents))...) //nolint:gocritic // keeps the larger buffer
+	//nolint:gocritic // keeps the larger buffer
+	w.buffer = append(contents, make([]byte, count*writtenPageBytes-len(contents))...)
 	w.pageCount += pageID(count)
 	if w.err == nil {
 		_, w.err = w.output.Write(w.buffer)
@@ -73,7 +75,8 @@ func (w *treeWriter) addElement(flags uint32, key, value []byte) {
 	if len(w.elements) > 0 && w.getNodeBytes()+elementBytes+len(key)+len(value) > writtenPageBytes {
 		w.finishNode(leafPageFlag)
 	}
-	w.elements = append(w.elements, writtenElement{flags: flags, keyBytes: uint32(len(key)), valueBytes: uint32(len(value))})
+	w.elements = append(w.elements,
+		writtenElement{flags: flags, keyBytes: uint32(len(key)), valueBytes: uint32(len(value))})
 	w.data = append(append(w.data, key...), value...)
 }
 

@@ -18,7 +18,8 @@ type Contents struct {
 	// Revision is the store's revision. Compaction is its compaction revision, or 0.
 	Revision, Compaction kv.Revision
 	// ScanEvents passes events to visit in the order of their KV.ModRevision: the version of each key from before
-	// Compaction, and every event from Compaction on. It returns an error of visit. Every call must yield the same events.
+	// Compaction, and every event from Compaction on. It returns an error of visit. Every call must yield the same
+	// events.
 	ScanEvents func(visit func(*kv.Event) error) error
 	Leases     []Lease
 	// Metadata is opaque to etcd and to this package.
@@ -28,8 +29,8 @@ type Contents struct {
 // emptyBuckets are the other buckets that etcd and etcdutl expect.
 var emptyBuckets = []string{alarmBucket, authBucket, "authRoles", "authUsers", "cluster", "members", "members_removed"}
 
-// Write writes a snapshot to output, sequentially and in pieces of about 4 KiB. It needs about 2% of the file's size in memory.
-// It calls contents.ScanEvents twice, because the first page states the size of the file.
+// Write writes a snapshot to output, sequentially and in pieces of about 4 KiB. It needs about 2% of the file's size in
+// memory. It calls contents.ScanEvents twice, because the first page states the size of the file.
 //
 // etcd takes the later of the last event and the compaction for its revision. If contents.Revision
 // follows both, the file is therefore compacted at contents.Revision.
@@ -102,7 +103,8 @@ func addEvents(w *treeWriter, contents *Contents) (lastRevision kv.Revision, err
 	err = contents.ScanEvents(func(event *kv.Event) error {
 		revision := event.KV.ModRevision
 		if revision < max(lastRevision, 1) || revision > contents.Revision {
-			return fmt.Errorf("an event has revision %d, expected %d to %d", revision, max(lastRevision, 1), contents.Revision)
+			return fmt.Errorf("an event has revision %d, expected %d to %d", revision, max(lastRevision, 1),
+				contents.Revision)
 		}
 		index++
 		if revision > lastRevision {

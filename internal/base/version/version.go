@@ -1,5 +1,5 @@
 // Package version numbers what the builds of one product version, v1 or v2, can store, send and apply.
-// docs/upgrades.md says when Current must be raised.
+// CONTRIBUTING.md says when Current must be raised.
 package version
 
 import "fmt"
@@ -23,7 +23,8 @@ const (
 // CheckSupported returns an error if subject needs a newer build than this one.
 func CheckSupported(subject string, required Number) error {
 	if required > Current {
-		return fmt.Errorf("%s needs feature version %d, but this build supports only version %d; upgrade this process", subject, required, Current)
+		return fmt.Errorf("%s needs feature version %d, but this build supports only version %d; upgrade this process",
+			subject, required, Current)
 	}
 	return nil
 }
@@ -32,9 +33,11 @@ func CheckSupported(subject string, required Number) error {
 func CheckPeer(peer string, supported, required Number) error {
 	switch {
 	case supported < Oldest:
-		return fmt.Errorf("%s runs release v0.1.0 or another before v0.2.0, which this one does not talk to; upgrade it", peer)
+		return fmt.Errorf(
+			"%s runs release v0.1.0 or another before v0.2.0, which this one does not talk to; upgrade it", peer)
 	case supported < required:
-		return fmt.Errorf("%s supports only feature version %d, but the cluster is at version %d; upgrade it", peer, supported, required)
+		return fmt.Errorf("%s supports only feature version %d, but the cluster is at version %d; upgrade it", peer,
+			supported, required)
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ type TaskFunc func()
 func (f TaskFunc) RunTask() { f() }
 
 // Pool runs tasks concurrently, as the go statement does, but a task that does not block costs no goroutine switch:
-// its worker goes on to the next one. While tasks are queued, a spare worker is runnable. It takes over if the
+// its worker goes on to the next one. While tasks are queued, an idle worker is runnable. It takes over if the
 // others block, and joins them if a processor is idle. See journal/run-to-completion.md.
 //
 // The zero value is ready for use. Callers bound the number of their queued tasks.
@@ -25,15 +25,16 @@ type Pool struct {
 	// MaxIdleCount bounds the workers that wait for a task, with their stacks already grown. With 0, Close is optional.
 	MaxIdleCount int
 	// MaxBurstCount, if positive, is the number of tasks of StartTask after which the next waits behind the runnable
-	// goroutines. The scheduler runs a woken worker first, so a stream of tasks that block would otherwise starve those.
+	// goroutines. The scheduler runs a woken worker first, so a stream of tasks that block would otherwise starve
+	// those.
 	MaxBurstCount int
 
 	workers sync.WaitGroup
 
 	mutex          sync.Mutex
 	urgent, normal fifo.Queue[Task]
-	// hasSpare is true while a worker has been woken and has not yet looked at the queues.
-	hasSpare bool
+	// hasIdleWorker is true while a worker has been woken and has not yet looked at the queues.
+	hasIdleWorker bool
 	// burstCount counts the tasks that have left normal since the last yield. None leaves it while isYielding is true.
 	burstCount int
 	isYielding bool
@@ -51,16 +52,16 @@ func (p *Pool) StartUrgentTask(task Task) { p.queueTask(&p.urgent, task) }
 func (p *Pool) queueTask(queue *fifo.Queue[Task], task Task) {
 	p.mutex.Lock()
 	queue.PushBack(task)
-	p.unlockWithSpare()
+	p.unlockAndWakeWorker()
 }
 
-// unlockWithSpare releases the mutex, and wakes a spare worker if a task may start and there is none.
-func (p *Pool) unlockWithSpare() {
-	if p.hasSpare || p.urgent.IsEmpty() && (p.normal.IsEmpty() || p.isYielding) {
+// unlockAndWakeWorker releases the mutex, and wakes an idle worker if a task may start and there is none.
+func (p *Pool) unlockAndWakeWorker() {
+	if p.hasIdleWorker || p.urgent.IsEmpty() && (p.normal.IsEmpty() || p.isYielding) {
 		p.mutex.Unlock()
 		return
 	}
-	p.hasSpare = true
+	p.hasIdleWorker = true
 	if len(p.idle) == 0 {
 		p.workers.Go(p.runWorker)
 		p.mutex.Unlock()
@@ -77,9 +78,9 @@ func (p *Pool) runWorker() {
 	wake := make(chan struct{}, 1)
 	for isWoken := true; isWoken; _, isWoken = <-wake {
 		p.mutex.Lock()
-		p.hasSpare = false
+		p.hasIdleWorker = false
 		for task := p.popTask(); task != nil; task = p.popTask() {
-			p.unlockWithSpare()
+			p.unlockAndWakeWorker()
 			task.RunTask()
 			p.mutex.Lock()
 		}

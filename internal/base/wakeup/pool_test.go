@@ -27,7 +27,8 @@ func TestBlockedTasksDelayNoOther(t *testing.T) {
 			if startedCount.Load() != taskCount {
 				t.Fatalf("%d tasks have started; expected %d", startedCount.Load(), taskCount)
 			}
-			if synctest.Wait(); len(pool.idle) != pool.MaxIdleCount {
+			synctest.Wait()
+			if len(pool.idle) != pool.MaxIdleCount {
 				t.Fatalf("%d workers are idle; expected %d", len(pool.idle), pool.MaxIdleCount)
 			}
 		}
@@ -49,15 +50,16 @@ func TestBlockingTasksDoNotStarveRunnableGoroutines(t *testing.T) {
 		runtime.Gosched()
 		count := startedCount.Load()
 		if count-previousCount > 4*maxBurstCount {
-			t.Fatalf("%d tasks started while a goroutine was runnable; expected at most %d", count-previousCount, 4*maxBurstCount)
+			t.Fatalf("%d tasks started while a goroutine was runnable; expected at most %d", count-previousCount,
+				4*maxBurstCount)
 		}
 		previousCount = count
 	}
 }
 
 func TestUrgentTasksStartFirst(t *testing.T) {
-	// With hasSpare set, no worker starts until the test runs one.
-	pool := Pool{hasSpare: true}
+	// With hasIdleWorker set, no worker starts until the test runs one.
+	pool := Pool{hasIdleWorker: true}
 	var order []int
 	for index := range 4 {
 		start := []func(Task){pool.StartTask, pool.StartUrgentTask}[index%2]
@@ -92,7 +94,8 @@ func TestCloseWaitsForEveryTask(t *testing.T) {
 		})
 	}
 	producers.Wait()
-	if pool.Close(); finishedCount.Load() != producerCount*taskCount {
+	pool.Close()
+	if finishedCount.Load() != producerCount*taskCount {
 		t.Fatalf("%d tasks have finished; expected %d", finishedCount.Load(), producerCount*taskCount)
 	}
 }

@@ -34,7 +34,8 @@ func (s *Signal) GetChannel() <-chan struct{} { return s.pending }
 func (s *Signal) Send() {
 	s.mutex.Lock()
 	resume, pool := s.resume, s.pool
-	if s.resume = nil; resume == nil {
+	s.resume = nil
+	if resume == nil {
 		s.mayBePending = true
 		SendSignal(s.pending)
 	}

@@ -29,8 +29,10 @@ func TestParkConsumesPendingSendsAndResumesOnce(t *testing.T) {
 		for expectedPendingCount := range 2 {
 			signal.Send()
 			synctest.Wait()
-			if pendingCount := len(signal.GetChannel()); resumeCount.Load() != 1 || pendingCount != expectedPendingCount {
-				t.Fatalf("resumeCount is %d and pendingCount is %d; expected 1 and %d", resumeCount.Load(), pendingCount, expectedPendingCount)
+			if pendingCount := len(signal.GetChannel()); resumeCount.Load() != 1 ||
+				pendingCount != expectedPendingCount {
+				t.Fatalf("resumeCount is %d and pendingCount is %d; expected 1 and %d", resumeCount.Load(),
+					pendingCount, expectedPendingCount)
 			}
 		}
 	})
@@ -40,7 +42,8 @@ func TestSendDuringPollCausesAnotherPoll(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		signal, pollCount := newSignal(), 0
 		poll := func() (*int, error) {
-			if pollCount++; pollCount%2 == 0 {
+			pollCount++
+			if pollCount%2 == 0 {
 				return nil, io.EOF
 			}
 			signal.Send()
@@ -59,7 +62,9 @@ func TestPollOrWaitEndsWithItsContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		if _, err := PollOrWait(ctx, newSignal(), func() (*int, error) { return nil, nil }); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := PollOrWait(ctx, newSignal(), func() (*int, error) {
+			return nil, nil
+		}); !errors.Is(err, context.DeadlineExceeded) {
 			t.Fatalf("PollOrWait returned %v; expected DeadlineExceeded", err)
 		}
 	})

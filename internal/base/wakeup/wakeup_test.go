@@ -16,9 +16,13 @@ func TestSleepEndsWithItsDurationOrItsContext(t *testing.T) {
 		for _, test := range []struct {
 			duration, expectedEnd time.Duration
 			expected              bool
-		}{{2 * time.Second, 2 * time.Second, true}, {2 * time.Second, 3 * time.Second, false}, {0, 3 * time.Second, false}} {
+		}{
+			{2 * time.Second, 2 * time.Second, true}, {2 * time.Second, 3 * time.Second, false},
+			{0, 3 * time.Second, false},
+		} {
 			if actual := Sleep(ctx, test.duration); actual != test.expected || time.Since(start) != test.expectedEnd {
-				t.Errorf("Sleep(%v) returned %t at %v, expected %t at %v", test.duration, actual, time.Since(start), test.expected, test.expectedEnd)
+				t.Errorf("Sleep(%v) returned %t at %v, expected %t at %v", test.duration, actual, time.Since(start),
+					test.expected, test.expectedEnd)
 			}
 		}
 	})
@@ -35,8 +39,10 @@ func TestPendingSignalsEndOneWait(t *testing.T) {
 			end time.Duration
 			err error
 		}{{0, nil}, {2 * time.Second, nil}, {3 * time.Second, context.DeadlineExceeded}} {
-			if err := WaitForSignal(ctx, signal, 2*time.Second); !errors.Is(err, expected.err) || time.Since(start) != expected.end {
-				t.Errorf("WaitForSignal returned %v at %v, expected %v at %v", err, time.Since(start), expected.err, expected.end)
+			if err := WaitForSignal(ctx, signal, 2*time.Second); !errors.Is(err, expected.err) ||
+				time.Since(start) != expected.end {
+				t.Errorf("WaitForSignal returned %v at %v, expected %v at %v", err, time.Since(start), expected.err,
+					expected.end)
 			}
 		}
 	})
@@ -59,11 +65,13 @@ func TestClosingTheChannelCancelsTheContext(t *testing.T) {
 		cancelled := make(chan struct{})
 		ctx, cancel := WithCancelChannel(t.Context(), cancelled)
 		defer cancel()
-		if synctest.Wait(); ctx.Err() != nil {
+		synctest.Wait()
+		if ctx.Err() != nil {
 			t.Fatalf("the context ended with %v before the channel was closed", ctx.Err())
 		}
 		close(cancelled)
-		if synctest.Wait(); ctx.Err() == nil {
+		synctest.Wait()
+		if ctx.Err() == nil {
 			t.Fatal("the context has not ended after the channel was closed")
 		}
 	})

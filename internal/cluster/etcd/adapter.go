@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"crypto/x509"
 	"fmt"
 	"net"
 	"reflect"
@@ -58,6 +59,8 @@ type polledServer struct {
 	receivedAt time.Time
 	metrics    memberMetrics
 	gateway    GatewayStatus
+	// certificate is nil without TLS.
+	certificate *x509.Certificate
 }
 
 // job is a command in progress. It outlasts the calls of Execute, which the orchestrator repeats.
@@ -171,7 +174,11 @@ func (a *Adapter) Execute(ctx context.Context, side protocol.Side, command *repl
 	if err := a.waitForStart(ctx); err != nil {
 		return nil, err
 	}
-	if effect := GetEffect(command); effect != nil {
+	if command.Freeze != 0 {
+		if err := a.monitor.FreezeSource(ctx, command.Freeze); err != nil {
+			return nil, err
+		}
+	} else if effect := GetEffect(command); effect != nil {
 		running := a.startJob(side, *effect)
 		select {
 		case <-running.done:
@@ -181,7 +188,7 @@ func (a *Adapter) Execute(ctx context.Context, side protocol.Side, command *repl
 		if running.err != nil {
 			return nil, running.err
 		}
-	} else if err := a.director.AcceptBallot(ctx, side, command.Ballot); err != nil {
+	} else if err := a.director.AcceptGeneration(ctx, side, command.Generation); err != nil {
 		return nil, err
 	}
 	if err := a.monitor.Refresh(ctx, side); err != nil {
@@ -190,11 +197,11 @@ func (a *Adapter) Execute(ctx context.Context, side protocol.Side, command *repl
 	return new(a.monitor.DescribeCluster(side)), nil
 }
 
-// GetEffect returns command without what etcd does not store, or nil if it then has only a ballot.
+// GetEffect returns command without what etcd does not store, or nil if it then has only an orchestrator generation.
 func GetEffect(command *replication.Command) *replication.Command {
 	effect := *command
-	effect.LastStep, effect.MinRevision = replication.StepStamp{}, 0
-	if effect == (replication.Command{Ballot: command.Ballot}) {
+	effect.LastStep, effect.MinRevision = replication.StepSummary{}, 0
+	if effect == (replication.Command{Generation: command.Generation}) {
 		return nil
 	}
 	return &effect

@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/peer"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
@@ -15,16 +16,16 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// maxGatewayContactAge is the silence of a cluster past which a gateway does not count as reaching it.
+// maxGatewayContactAge is the idle time of a cluster past which a gateway does not count as reaching it.
 const maxGatewayContactAge = 500 * time.Millisecond
 
 func (a *Adapter) pollGateway(ctx context.Context, address string) {
-	config, err := a.site.Source.TLS.LoadClientConfig(a.site.GatewayTLS.CA)
+	credentials, err := newCredentials(a.site.Source.TLS, a.site.GatewayTLS.CA)
 	var connection *grpc.ClientConn
 	if err == nil {
 		reconnection := backoff.Config{BaseDelay: a.PollInterval, Multiplier: 1, MaxDelay: a.PollInterval}
 		connection, err = grpc.NewClient("passthrough:///"+address, grpc.WithContextDialer(a.dial),
-			grpc.WithTransportCredentials(newCredentials(config)),
+			grpc.WithTransportCredentials(credentials),
 			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: callTimeout}))
 	}
 	if err != nil {
@@ -34,10 +35,12 @@ func (a *Adapter) pollGateway(ctx context.Context, address string) {
 	defer connection.Close()
 	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, a.PollInterval) {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		status, err := ReadGatewayStatus(callContext, connection)
+		var answering peer.Peer
+		status, err := ReadGatewayStatus(callContext, connection, grpc.Peer(&answering))
 		cancel()
 		a.recordPoll(address, err, func(server *polledServer) {
 			server.gateway = status
+			server.recordCertificate(answering.AuthInfo)
 			server.view.Status = &replication.Status{
 				Node: status.Name, Serving: status.ContactAge[status.Epoch.Primary] <= maxGatewayContactAge,
 				FailedRequestCount: status.FailedRequestCount, UnmanagedHosts: status.Hosts,
@@ -60,7 +63,7 @@ func (a *Adapter) GetGatewayView() (view cluster.View) {
 func (a *Adapter) addGatewayReports(status *replication.Status, side protocol.Side) {
 	var gateways []GatewayStatus
 	for _, address := range a.site.ListGateways() {
-		if a.getView(address).IsFresh() {
+		if a.getView(address).IsRecent() {
 			gateways = append(gateways, a.servers[address].gateway)
 		}
 	}
@@ -78,12 +81,13 @@ func AddGatewayReports(status *replication.Status, side protocol.Side, gateways 
 	for _, gateway := range gateways {
 		contactAges = append(contactAges, gateway.ContactAge[side.GetOther()])
 		if gateway.ContactAge[side] > maxGatewayContactAge {
-			status.Adapter.GatewayProblem = fmt.Sprintf("gateway %q does not reach cluster %s", gateway.Name, status.Cluster)
+			status.Adapter.GatewayProblem = fmt.Sprintf("gateway %q does not reach cluster %s", gateway.Name,
+				status.Cluster)
 		}
 		if gateway.Epoch.Primary == side {
 			status.WriteLatency = max(status.WriteLatency, gateway.WriteLatency)
 		}
 	}
 	status.PeerContactAge = slices.Min(contactAges)
-	status.RelaySilence = status.PeerContactAge
+	status.RelayIdleTime = status.PeerContactAge
 }

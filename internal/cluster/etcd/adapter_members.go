@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
@@ -49,12 +51,14 @@ func (a *Adapter) pollMember(ctx context.Context, side protocol.Side, polled *me
 	})
 	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, a.PollInterval) {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
-		response, err := pb.NewMaintenanceClient(polled).Status(callContext, &pb.StatusRequest{})
+		var answering peer.Peer
+		response, err := pb.NewMaintenanceClient(polled).Status(callContext, &pb.StatusRequest{}, grpc.Peer(&answering))
 		cancel()
 		if err == nil {
 			completeFirstView()
 		}
 		a.recordPoll(polled.address, err, func(server *polledServer) {
+			server.recordCertificate(answering.AuthInfo)
 			header := response.Header
 			server.view.Status = &replication.Status{
 				Node: formatMemberID(header.MemberId), Leader: formatMemberID(response.Leader), Term: response.RaftTerm,

@@ -93,7 +93,7 @@ func (b *Bridge) followLink(ctx context.Context, standby protocol.Side) error {
 		return err
 	}
 	err = b.sendReplays(ctx, standby, mirror)
-	if errors.Is(err, protocol.ErrReplayTooLarge) || errors.Is(err, protocol.ErrRevisionJump) ||
+	if errors.Is(err, protocol.ErrReplayTooLarge) || errors.Is(err, protocol.ErrRevisionBump) ||
 		errors.Is(err, rpctypes.ErrGRPCCompacted) && b.isCursorCompacted(ctx, standby, mirror.GetPosition()) {
 		// No bridge can continue. In sync mode this is refused until the orchestrator has detached the standby.
 		command := &replication.Command{CloseLink: from.Epoch.Seed}

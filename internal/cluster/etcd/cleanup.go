@@ -55,7 +55,7 @@ func (s Site) waitForRevocations(ctx context.Context, epoch protocol.Epoch) erro
 // endUnanchoredLeases returns nil once the primary has none of the leases that ended while it was the standby. It
 // returns errHasTombstones if only their revocation is left. It is safe to repeat.
 func (s Site) endUnanchoredLeases(ctx context.Context, epoch protocol.Epoch) error {
-	leaseIDs, err := s.listUnanchoredLeases(ctx, epoch.Primary)
+	leaseIDs, err := s.listEndedLeases(ctx, epoch.Primary)
 	if err != nil {
 		return err
 	}
@@ -78,6 +78,21 @@ func (s Site) endUnanchoredLeases(ctx context.Context, epoch protocol.Epoch) err
 		return errHasTombstones
 	}
 	return err
+}
+
+// listEndedLeases returns the unanchored leases, except those that clients have granted on a member directly.
+func (s Site) listEndedLeases(ctx context.Context, side protocol.Side) (endedIDs []int64, err error) {
+	leaseIDs, err := s.listUnanchoredLeases(ctx, side)
+	if err != nil {
+		return nil, err
+	}
+	recordedTTLs, err := readTTLs(ctx, s.Clusters[side], leaseIDs, protocol.NewRecordsRequest)
+	for index, recordedTTL := range recordedTTLs {
+		if protocol.IsTagged(leaseIDs[index]) || recordedTTL != 0 {
+			endedIDs = append(endedIDs, leaseIDs[index])
+		}
+	}
+	return endedIDs, err
 }
 
 // waitForLeaseEnd returns once the lease has ended or has a key, or at once if its TTL is too long to wait for.
@@ -129,14 +144,17 @@ func (b *Bridge) advanceCleanup(ctx context.Context, primary protocol.State) err
 
 // deleteAnchors leaves only the epoch key. epoch is in protocol.ModeTransparent. It is safe to repeat.
 func (s Site) deleteAnchors(ctx context.Context, epoch protocol.Epoch) error {
-	leases, err := s.listLeases(ctx, epoch.Primary)
-	if err != nil {
-		return err
-	}
-	for chunk := range slices.Chunk(leases, protocol.MaxAnchorCount) {
-		if err := s.executeInEpoch(ctx, epoch, protocol.NewAnchorDeletionRequest(epoch, chunk)); err != nil {
+	for {
+		page, err := s.Clusters[epoch.Primary].Txn(ctx, protocol.NewLeaseKeysRequest())
+		if err != nil {
+			return err
+		}
+		deletion := protocol.NewLeaseKeysDeletion(epoch, page)
+		if deletion == nil {
+			return nil
+		}
+		if err := s.executeInEpoch(ctx, epoch, deletion); err != nil {
 			return err
 		}
 	}
-	return nil
 }

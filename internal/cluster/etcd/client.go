@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,13 +17,14 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/network"
 )
 
 const (
 	// callTimeout exceeds an election with etcd's default settings.
 	callTimeout = 3 * time.Second
-	// snapshotSilenceTimeout bounds the wait for each part of a snapshot.
-	snapshotSilenceTimeout = time.Minute
+	// snapshotIdleTimeout bounds the wait for each part of a snapshot.
+	snapshotIdleTimeout = time.Minute
 	// windowBytes is static, because a dynamic window costs a ping and its answer for each message.
 	windowBytes = 4 << 20
 )
@@ -45,10 +47,15 @@ func (SystemClock) Sleep(ctx context.Context, duration time.Duration) error {
 // call to etcd. A call without a deadline gets callTimeout.
 type Client struct {
 	*memberSet
+	credentials credentials.TransportCredentials
+	// dialMember returns a new connection, which connects at its first call.
+	dialMember func(address string, _ credentials.TransportCredentials) (*grpc.ClientConn, error)
 	stateReads *Batcher[struct{}, *pb.TxnResponse]
 	// v2Nodes holds the node behind each member's address. It is nil for etcd.
 	v2Nodes   map[string]*v2Node
 	v2Writers writerPool
+	// dialAsOperator reaches the nodes for Freeze, which the plan's identity may not call.
+	dialAsOperator network.DialFunc
 }
 
 // NewClient returns a client of the members at addresses, which are host:port pairs. It probes them until Close.
@@ -57,16 +64,22 @@ func NewClient(addresses []string, transportCredentials credentials.TransportCre
 ) (*Client, error) {
 	// A restored standby must be reached before its shortest lease expires.
 	reconnection := backoff.Config{BaseDelay: idleInterval, Multiplier: 1, MaxDelay: idleInterval}
-	members, err := newMemberSet(addresses, append([]grpc.DialOption{
-		grpc.WithTransportCredentials(transportCredentials),
+	options = append([]grpc.DialOption{
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: callTimeout}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)),
 		grpc.WithStaticStreamWindowSize(windowBytes), grpc.WithStaticConnWindowSize(windowBytes),
-	}, options...))
+	}, options...)
+	dialMember := func(address string, used credentials.TransportCredentials) (*grpc.ClientConn, error) {
+		// The dialer resolves a name for each connection, so a member may move.
+		return grpc.NewClient("passthrough:///"+address,
+			append(slices.Clip(options), grpc.WithTransportCredentials(used))...)
+	}
+	members, err := newMemberSet(addresses,
+		func(address string) (*grpc.ClientConn, error) { return dialMember(address, transportCredentials) })
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{memberSet: members}
+	client := &Client{memberSet: members, credentials: transportCredentials, dialMember: dialMember}
 	client.stateReads = NewBatcher(1, func([]struct{}) (*pb.TxnResponse, error) {
 		return client.sendTxn(context.Background(), protocol.NewStateRequest(0))
 	})
@@ -162,7 +175,7 @@ func (c *Client) WriteSnapshot(ctx context.Context, output io.Writer) error {
 	endCall() // A long copy must outlast an election or a stall, which cancel the member's other calls.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timer := time.AfterFunc(snapshotSilenceTimeout, cancel)
+	timer := time.AfterFunc(snapshotIdleTimeout, cancel)
 	defer timer.Stop()
 	if _, err := selected.readHeader(ctx); err != nil {
 		return err
@@ -172,7 +185,7 @@ func (c *Client) WriteSnapshot(ctx context.Context, output io.Writer) error {
 		var response *pb.SnapshotResponse
 		if response, err = stream.Recv(); err == nil {
 			_, err = output.Write(response.Blob)
-			timer.Reset(snapshotSilenceTimeout)
+			timer.Reset(snapshotIdleTimeout)
 		} else if errors.Is(err, io.EOF) {
 			return nil
 		}

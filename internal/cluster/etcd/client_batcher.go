@@ -61,7 +61,8 @@ func (b *Batcher[Item, Result]) takeBatch() *batch[Item, Result] {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	taken := b.next
-	if b.next = nil; taken == nil {
+	b.next = nil
+	if taken == nil {
 		b.freeWorkerCount++
 	}
 	return taken

@@ -23,8 +23,8 @@ const (
 	failedProbeDelay = 20 * time.Millisecond
 	// A member that has answered no call for stallTimeout gets no new one.
 	stallTimeout = 300 * time.Millisecond
-	// After silenceTimeout its calls are cancelled too, if another member answers.
-	silenceTimeout = time.Second
+	// After idleTimeout its calls are cancelled too, if another member answers.
+	idleTimeout = time.Second
 	// abandonDelay lets the answers that are already on their way arrive, before a member's calls are cancelled.
 	abandonDelay = 200 * time.Millisecond
 	// statusInterval separates two reads of a member's status in one term.
@@ -41,8 +41,8 @@ type member struct {
 	// isProbed is true once a probe has ended, and isHealthy if the last one succeeded.
 	isProbed, isHealthy bool
 	isProbing           bool
-	// silentSince is the later of the last answer and the first call after it, or zero if none is known to wait.
-	silentSince time.Time
+	// idleSince is the later of the last answer and the first call after it, or zero if none is known to wait.
+	idleSince time.Time
 	// confirmedTime is the start of the last successful probe.
 	confirmedTime time.Time
 	// status is nil before the first successful probe.
@@ -62,22 +62,24 @@ func (m *member) readHeader(ctx context.Context) (*pb.ResponseHeader, error) {
 	return response.GetHeader(), err
 }
 
-func (m *member) isSilent(now time.Time, timeout time.Duration) bool {
-	return !m.silentSince.IsZero() && now.Sub(m.silentSince) >= timeout
+func (m *member) isUnresponsive(now time.Time, timeout time.Duration) bool {
+	return !m.idleSince.IsZero() && now.Sub(m.idleSince) >= timeout
 }
 
-func (m *member) isUsable(now time.Time) bool { return m.isHealthy && !m.isSilent(now, stallTimeout) }
+func (m *member) isUsable(now time.Time) bool {
+	return m.isHealthy && !m.isUnresponsive(now, stallTimeout)
+}
 
 func (m *member) recordCall(now time.Time) {
-	if m.silentSince.IsZero() {
-		m.silentSince = now
+	if m.idleSince.IsZero() {
+		m.idleSince = now
 	}
 }
 
 func (m *member) recordAnswer() {
-	m.silentSince = time.Time{}
+	m.idleSince = time.Time{}
 	if m.isProbing {
-		m.silentSince = time.Now()
+		m.idleSince = time.Now()
 	}
 }
 
@@ -108,15 +110,14 @@ type memberSet struct {
 	contactTime time.Time
 }
 
-func newMemberSet(addresses []string, options []grpc.DialOption) (*memberSet, error) {
+func newMemberSet(addresses []string, dial func(address string) (*grpc.ClientConn, error)) (*memberSet, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("an etcd cluster needs at least one address")
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &memberSet{stopProbes: cancel, probed: make(chan struct{}), contactTime: time.Now().Add(-time.Hour)}
 	for _, address := range addresses {
-		// The dialer resolves a name for each connection, so a member may move.
-		connection, err := grpc.NewClient("passthrough:///"+address, options...)
+		connection, err := dial(address)
 		if err != nil {
 			s.Close()
 			return nil, err
@@ -157,7 +158,8 @@ func (s *memberSet) runProbes(ctx context.Context, probed *member) {
 		if errors.Is(err, rpctypes.ErrGRPCLeaderChanged) {
 			header, err = probed.readHeader(probeContext) // The new term decides whether its calls are lost.
 		}
-		if err == nil && (status == nil || header.RaftTerm != statusHeader.RaftTerm || start.Sub(statusTime) > statusInterval) {
+		if err == nil && (status == nil || header.RaftTerm != statusHeader.RaftTerm ||
+			start.Sub(statusTime) > statusInterval) {
 			status, err = pb.NewMaintenanceClient(probed).Status(probeContext, &pb.StatusRequest{})
 			statusHeader, statusTime = header, start
 		}
@@ -180,7 +182,7 @@ func (s *memberSet) recordProbe(probed *member, start time.Time, header *pb.Resp
 	s.probed = make(chan struct{})
 	if err != nil {
 		// A probe may time out behind the other calls of an overloaded member.
-		if now := time.Now(); now.Sub(start) < callTimeout || probed.isSilent(now, silenceTimeout) {
+		if now := time.Now(); now.Sub(start) < callTimeout || probed.isUnresponsive(now, idleTimeout) {
 			probed.markFailed()
 		}
 		return
@@ -198,7 +200,7 @@ func (s *memberSet) recordProbe(probed *member, start time.Time, header *pb.Resp
 	probed.leaderHeader = header
 	probed.isHealthy, probed.status, s.contactTime = true, status, time.Now()
 	for _, other := range s.members {
-		if other.isSilent(start, silenceTimeout-probeInterval) {
+		if other.isUnresponsive(start, idleTimeout-probeInterval) {
 			other.markFailed()
 		}
 	}
@@ -209,7 +211,7 @@ func (s *memberSet) AbandonStalledCalls() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, candidate := range s.members {
-		if candidate.isSilent(time.Now(), stallTimeout) {
+		if candidate.isUnresponsive(time.Now(), stallTimeout) {
 			candidate.markFailed()
 		}
 	}
@@ -253,20 +255,20 @@ func (s *memberSet) recordAnswer(answering *member) {
 }
 
 // selectMember prefers the leader, to which a follower would forward each write and renewal. While the leader is
-// silent, a follower must first show that it still has one, or its writes would be lost too. It needs s.mutex.
+// unresponsive, a follower must first show that it still has one, or its writes would be lost too. It needs s.mutex.
 func (s *memberSet) selectMember() *member {
 	now := time.Now()
-	var leaderSilentSince time.Time
+	var leaderIdleSince time.Time
 	for _, candidate := range s.members {
 		if candidate.isHealthy && candidate.status.Leader == candidate.status.Header.MemberId {
 			if candidate.isUsable(now) {
 				return candidate
 			}
-			leaderSilentSince = candidate.silentSince
+			leaderIdleSince = candidate.idleSince
 		}
 	}
 	for _, candidate := range s.members {
-		if candidate.isUsable(now) && candidate.confirmedTime.After(leaderSilentSince) {
+		if candidate.isUsable(now) && candidate.confirmedTime.After(leaderIdleSince) {
 			return candidate
 		}
 	}
@@ -293,7 +295,8 @@ func (s *memberSet) beginCall(ctx context.Context) (_ context.Context, _ *member
 			}
 		}
 		s.mutex.Unlock()
-		if timeout -= time.Since(start); timeout <= 0 || wakeup.WaitForSignal(ctx, probed, timeout) != nil {
+		timeout -= time.Since(start)
+		if timeout <= 0 || wakeup.WaitForSignal(ctx, probed, timeout) != nil {
 			return nil, nil, nil, ErrNotSent
 		}
 	}

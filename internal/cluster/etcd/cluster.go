@@ -25,6 +25,9 @@ type Cluster interface {
 	// InspectLease answers with GrantedTTL 0 if the lease does not exist.
 	InspectLease(ctx context.Context, leaseID int64, withKeys bool) (*pb.LeaseTimeToLiveResponse, error)
 	Compact(ctx context.Context, revision int64) error
+	// Freeze makes the cluster refuse every write for good, and keeps it readable. However late the call arrives, it
+	// has no effect on a cluster that has been restored since standby was read.
+	Freeze(ctx context.Context, standby protocol.State) error
 	// OpenReader starts to read the whole keyspace's revisions after the given one.
 	OpenReader(ctx context.Context, after int64) Reader
 	// OpenWatch is OpenReader for clients' watches. It continues at a compaction's revision. withPrevious adds PrevKv.

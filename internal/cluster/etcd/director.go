@@ -18,8 +18,8 @@ const (
 	drainDuration = 2 * idleInterval
 	// maxDrainAge is for how long the renewals before a drain cover a handover. etcd's shortest TTL is 2 s by default.
 	maxDrainAge = 500 * time.Millisecond
-	// ballotTimeout outlasts the restart of a bridge, or an election.
-	ballotTimeout = 5 * time.Second
+	// generationTimeout outlasts the restart of a bridge, or an election.
+	generationTimeout = 5 * time.Second
 )
 
 // Director executes the orchestrator's commands. Any number can run at once, and any command may follow an error.
@@ -27,13 +27,13 @@ type Director struct {
 	Site
 	// lastDrain only saves work: a handover after another director's drain renews and waits again.
 	lastDrain atomic.Pointer[drain]
-	// ballotWait outlasts the calls of AcceptBallot, which the orchestrator repeats.
-	ballotWait atomic.Pointer[ballotWait]
+	// generationWait outlasts the calls of AcceptGeneration, which the orchestrator repeats.
+	generationWait atomic.Pointer[generationWait]
 }
 
-type ballotWait struct {
-	ballot replication.Ballot
-	start  time.Duration
+type generationWait struct {
+	generation replication.Generation
+	start      time.Duration
 }
 
 type drain struct {
@@ -70,29 +70,30 @@ func (d *Director) Execute(ctx context.Context, side protocol.Side, command *rep
 			return state.PlanDiscard(standby, command.DiscardedSeed, int64(command.Discard.Revision))
 		}
 	}
-	return d.executeSteps(ctx, side, command.Ballot, plan)
+	return d.executeSteps(ctx, side, command.Generation, plan)
 }
 
-// AcceptBallot returns once side can execute no decision from before ballot. A source in sync mode gets the ballot
-// through the mirror, or else after ballotTimeout by a write of its own, which costs a seed.
-func (d *Director) AcceptBallot(ctx context.Context, side protocol.Side, ballot replication.Ballot) error {
+// AcceptGeneration returns once side can execute no decision from before orchestrator generation. A source in sync mode
+// gets the orchestrator generation through the mirror, or else after generationTimeout by a write of its own, which
+// costs a seed.
+func (d *Director) AcceptGeneration(ctx context.Context, side protocol.Side, generation replication.Generation) error {
 	for {
 		start := d.Clock.GetTime()
 		state, err := d.ReadState(ctx, side, 0)
-		if err = cmp.Or(err, state.CheckBallot(ballot)); err != nil || !state.LacksBallot(ballot) {
+		if err = cmp.Or(err, state.CheckGeneration(generation)); err != nil || !state.LacksGeneration(generation) {
 			return err
 		}
-		wait := d.ballotWait.Load()
-		isWaiting := wait != nil && wait.ballot == ballot
-		if state.IsPrimary() || isWaiting && start-wait.start >= ballotTimeout {
-			return d.executeStep(ctx, state.PlanBallot(ballot))
+		wait := d.generationWait.Load()
+		isWaiting := wait != nil && wait.generation == generation
+		if state.IsPrimary() || isWaiting && start-wait.start >= generationTimeout {
+			return d.executeStep(ctx, state.PlanGeneration(generation))
 		}
 		other, err := d.ReadState(ctx, side.GetOther(), 0)
-		if err == nil && other.LacksBallot(ballot) {
-			err = d.executeStep(ctx, other.PlanBallot(ballot))
+		if err == nil && other.LacksGeneration(generation) {
+			err = d.executeStep(ctx, other.PlanGeneration(generation))
 		}
 		if err == nil && !isWaiting {
-			d.ballotWait.Store(&ballotWait{ballot, d.Clock.GetTime()})
+			d.generationWait.Store(&generationWait{generation, d.Clock.GetTime()})
 		}
 		if err = cmp.Or(err, d.Clock.Sleep(ctx, idleInterval)); err != nil {
 			return err
@@ -101,15 +102,17 @@ func (d *Director) AcceptBallot(ctx context.Context, side protocol.Side, ballot 
 }
 
 // executeSteps gives up if another process changes the epoch, so two commands that undo each other cannot alternate.
-func (d *Director) executeSteps(ctx context.Context, side protocol.Side, ballot replication.Ballot, plan planner) error {
+func (d *Director) executeSteps(
+	ctx context.Context, side protocol.Side, generation replication.Generation, plan planner,
+) error {
 	state, err := d.ReadState(ctx, side, 0)
 	for err == nil {
 		var step *protocol.Step
 		step, err = plan(state)
-		if err = cmp.Or(state.CheckBallot(ballot), err); step == nil || err != nil {
+		if err = cmp.Or(state.CheckGeneration(generation), err); step == nil || err != nil {
 			break
 		}
-		step.Next.Ballot = max(step.Next.Ballot, ballot)
+		step.Next.Generation = max(step.Next.Generation, generation)
 		if err = d.executeStep(ctx, step); errors.Is(err, errHasTombstones) {
 			if state, err = d.ReadState(ctx, side, 0); err == nil {
 				step = step.Previous.PlanRevocation(state.Term)
@@ -167,7 +170,7 @@ func (d *Director) doWork(ctx context.Context, work protocol.Work, epoch protoco
 	return nil
 }
 
-// proveStandby returns nil once the standby of the sync epoch holds every released revision, and every lease until its
+// proveStandby returns nil once the standby of the sync epoch holds every visible revision, and every lease until its
 // acknowledged deadline.
 func (d *Director) proveStandby(ctx context.Context, epoch protocol.Epoch) error {
 	if err := d.waitForStandby(ctx, epoch); err != nil {

@@ -30,14 +30,16 @@ type Gateway struct {
 	Site
 
 	mutex sync.Mutex
+	// LeaseSerial is that of the last lease id that the gateway has chosen. If it is 0, the first grant draws one.
+	LeaseSerial uint64
 	// epoch is the latest in which a cluster was seen to be the primary. It is zero before the first.
 	epoch protocol.Epoch
 	// isPolled is indexed by side. It is true once a read has ended, even with an error.
 	isPolled [2]bool
 	// hasSeenEpochKey is true once either cluster has shown an epoch, even as the standby.
 	hasSeenEpochKey bool
-	// releasedRevision is the highest that clients may see.
-	releasedRevision atomic.Int64
+	// visibleRevision is the highest that clients may see.
+	visibleRevision atomic.Int64
 }
 
 // PollEpoch looks for a new epoch on side until ctx ends. A gateway needs one such task for each side.
@@ -63,12 +65,12 @@ func (g *Gateway) findEpoch() (_ protocol.Epoch, found bool) {
 	return g.epoch, g.epoch.Number != 0 || g.isPolled == [2]bool{true, true} && !g.hasSeenEpochKey
 }
 
-// GetReleasedRevision returns a revision that clients may see. It is no lower than that of any finished call.
-func (g *Gateway) GetReleasedRevision() int64 { return g.releasedRevision.Load() }
+// GetVisibleRevision returns a revision that clients may see. It is no lower than that of any finished call.
+func (g *Gateway) GetVisibleRevision() int64 { return g.visibleRevision.Load() }
 
 func (g *Gateway) recordRelease(revision int64) {
-	for known := g.releasedRevision.Load(); known < revision; known = g.releasedRevision.Load() {
-		g.releasedRevision.CompareAndSwap(known, revision)
+	for known := g.visibleRevision.Load(); known < revision; known = g.visibleRevision.Load() {
+		g.visibleRevision.CompareAndSwap(known, revision)
 	}
 }
 
@@ -98,8 +100,8 @@ func (g *Gateway) repeatAttempt(ctx context.Context, attempt func(protocol.Epoch
 	}
 }
 
-// waitForRelease reports whether clients may see what the primary of epoch held at revision.
-func (g *Gateway) waitForRelease(ctx context.Context, epoch protocol.Epoch, revision int64) bool {
+// waitForVisibility reports whether clients may see what the primary of epoch held at revision.
+func (g *Gateway) waitForVisibility(ctx context.Context, epoch protocol.Epoch, revision int64) bool {
 	if !epoch.IsSync() {
 		return true
 	}
@@ -109,7 +111,8 @@ func (g *Gateway) waitForRelease(ctx context.Context, epoch protocol.Epoch, revi
 				continue // The primary can decide only in a later epoch.
 			}
 			state, err := g.observeState(ctx, side, 0)
-			if verdict := protocol.CheckRelease(epoch, revision, state); err == nil && verdict != protocol.VerdictWait {
+			if verdict := protocol.CheckVisibility(epoch, revision, state); err == nil &&
+				verdict != protocol.VerdictWait {
 				return verdict == protocol.VerdictRelease
 			}
 		}
@@ -120,10 +123,10 @@ func (g *Gateway) waitForRelease(ctx context.Context, epoch protocol.Epoch, revi
 }
 
 // confirmEpoch follows a call without a fence. It returns the primary's state if the call ran in epoch and may be
-// released, and otherwise errRetry.
+// visible, and otherwise errRetry.
 func (g *Gateway) confirmEpoch(ctx context.Context, epoch protocol.Epoch, leaseID int64) (protocol.State, error) {
 	state, err := g.observeState(ctx, epoch.Primary, leaseID)
-	if err != nil || state.Epoch != epoch || !g.waitForRelease(ctx, epoch, state.Revision) {
+	if err != nil || state.Epoch != epoch || !g.waitForVisibility(ctx, epoch, state.Revision) {
 		return state, errRetry
 	}
 	g.recordRelease(state.Revision)
@@ -140,7 +143,7 @@ func (g *Gateway) ReadRevision(ctx context.Context) (int64, error) {
 	return state.Revision, err
 }
 
-// confirmResult returns err, the result of a call that is safe to repeat, once it may be released.
+// confirmResult returns err, the result of a call that is safe to repeat, once it may be exposed.
 func (g *Gateway) confirmResult(ctx context.Context, epoch protocol.Epoch, err error) error {
 	if err != nil && !isRefusal(err) {
 		return errRetry
@@ -156,7 +159,8 @@ func (g *Gateway) confirmResult(ctx context.Context, epoch protocol.Epoch, err e
 func isRefusal(err error) bool {
 	code := status.Code(err)
 	return code == codes.InvalidArgument || code == codes.NotFound || code == codes.OutOfRange ||
-		code == codes.PermissionDenied || code == codes.ResourceExhausted || errors.Is(err, rpctypes.ErrGRPCLeaseExist)
+		code == codes.PermissionDenied || code == codes.ResourceExhausted ||
+		errors.Is(err, rpctypes.ErrGRPCLeaseExist) || errors.Is(err, rpctypes.ErrGRPCCorrupt)
 }
 
 // isOutcomeUnknown reports whether a call that ended with err may have been applied, or may be applied later.
@@ -164,7 +168,7 @@ func isOutcomeUnknown(err error) bool {
 	return err != nil && !isRefusal(err) && !errors.Is(err, ErrNotSent)
 }
 
-// executeFenced sends a transaction that is fenced on epoch, and returns its response once that may be released.
+// executeFenced sends a transaction that is fenced on epoch, and returns its response once that may be exposed.
 func (g *Gateway) executeFenced(ctx context.Context, epoch protocol.Epoch,
 	fenced *pb.TxnRequest,
 ) (*pb.TxnResponse, error) {
@@ -181,14 +185,14 @@ func (g *Gateway) executeFenced(ctx context.Context, epoch protocol.Epoch,
 	case !response.Succeeded:
 		_, _ = g.observeState(ctx, epoch.Primary, 0) // PollEpoch finds the new epoch too, but later.
 		return nil, errRetry
-	case !g.waitForRelease(ctx, epoch, response.Header.Revision):
+	case !g.waitForVisibility(ctx, epoch, response.Header.Revision):
 		return nil, ErrUnknownOutcome
 	}
 	g.recordRelease(response.Header.Revision)
 	return response, nil
 }
 
-// executeRead returns the response to a read-only transaction once that may be released.
+// executeRead returns the response to a read-only transaction once that may be exposed.
 func (g *Gateway) executeRead(ctx context.Context, epoch protocol.Epoch,
 	request *pb.TxnRequest,
 ) (*pb.TxnResponse, error) {
@@ -201,7 +205,7 @@ func (g *Gateway) executeRead(ctx context.Context, epoch protocol.Epoch,
 		_, _ = g.observeState(ctx, epoch.Primary, 0) // PollEpoch finds the new epoch too, but later.
 		return nil, errRetry
 	}
-	if isReleased := g.waitForRelease(ctx, epoch, response.Header.Revision); !isReleased {
+	if isVisible := g.waitForVisibility(ctx, epoch, response.Header.Revision); !isVisible {
 		return nil, errRetry
 	}
 	g.recordRelease(response.Header.Revision)
@@ -289,7 +293,7 @@ func (g *Gateway) checkRestoredHistory(ctx context.Context, epoch protocol.Epoch
 }
 
 // watchReaders confirms a reader's first batch like a read. If the reader has all keys, it then shows a change of the
-// epoch itself, and the batches before that need only their release.
+// epoch itself, and the batches before that need only their visibility.
 func (g *Gateway) watchReaders(ctx context.Context, after int64, open func(protocol.Side, int64) Reader,
 	hasAllKeys bool, deliver func([]protocol.Revision),
 ) error {
@@ -306,7 +310,7 @@ func (g *Gateway) watchReaders(ctx context.Context, after int64, open func(proto
 				continue
 			case err != nil || !isConfirmed || slices.ContainsFunc(revisions, protocol.Revision.HasEpoch):
 				err, isConfirmed = g.confirmResult(ctx, epoch, err), hasAllKeys
-			case !g.waitForRelease(ctx, epoch, revisions[len(revisions)-1].Number):
+			case !g.waitForVisibility(ctx, epoch, revisions[len(revisions)-1].Number):
 				err = errRetry
 			}
 			if err != nil {

@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -13,14 +15,17 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
 
+// standbyCheckTimeout bounds the wait of a grant for the standby, after which its id counts as occupied.
+const standbyCheckTimeout = time.Second
+
 // Grant grants and anchors a lease. The anchor takes a revision, unlike etcd's own grant.
 func (g *Gateway) Grant(ctx context.Context, requested protocol.Lease) (protocol.Lease, error) {
 	if requested.ID == protocol.AbsentLeaseID {
 		return protocol.Lease{}, rpctypes.ErrGRPCLeaseExist
 	}
 	var lease protocol.Lease
-	// grantEpoch is the one in which lease was granted, or nil. After a change of epoch, a second grant of a chosen id on
-	// the same cluster would fail.
+	// grantEpoch is the one in which lease was granted, or nil. After a change of epoch, a second grant of a chosen id
+	// on the same cluster would fail.
 	var grantEpoch *protocol.Epoch
 	err := g.repeatAttempt(ctx, func(epoch protocol.Epoch, _ Cluster) (err error) {
 		if grantEpoch == nil || grantEpoch.Primary != epoch.Primary {
@@ -30,8 +35,9 @@ func (g *Gateway) Grant(ctx context.Context, requested protocol.Lease) (protocol
 			}
 			grantEpoch = &epoch
 		}
-		err = g.completeGrant(ctx, *grantEpoch, epoch, lease)
-		if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) || errors.Is(err, rpctypes.ErrGRPCLeaseExist) && requested.ID == 0 {
+		err = g.completeGrant(ctx, *grantEpoch, epoch, lease, requested)
+		if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) || errors.Is(err, rpctypes.ErrGRPCLeaseExist) &&
+			requested.ID == 0 {
 			grantEpoch = nil
 			return errRetry
 		}
@@ -48,7 +54,8 @@ func (g *Gateway) Grant(ctx context.Context, requested protocol.Lease) (protocol
 	if err != nil {
 		return protocol.Lease{}, err
 	}
-	if lease.TTL = ttls[0]; lease.TTL == 0 {
+	lease.TTL = ttls[0]
+	if lease.TTL == 0 {
 		return protocol.Lease{}, rpctypes.ErrGRPCLeaseNotFound
 	}
 	return lease, nil
@@ -56,26 +63,75 @@ func (g *Gateway) Grant(ctx context.Context, requested protocol.Lease) (protocol
 
 // sendGrant grants a lease on the primary of epoch. It never repeats a chosen id after an unknown outcome: the first
 // grant could arrive after the lease has ended, and a client that saw no error could not allow for that.
-func (g *Gateway) sendGrant(ctx context.Context, epoch protocol.Epoch, requested protocol.Lease) (protocol.Lease, error) {
-	if requested.ID != 0 && epoch.FencedTerm != 0 {
-		// A client that repeats its grant would keep the cleanup revoking.
-		state, err := g.confirmEpoch(ctx, epoch, requested.ID)
-		if err != nil || state.HasTombstone {
-			return protocol.Lease{}, cmp.Or(err, rpctypes.ErrGRPCLeaseExist)
+func (g *Gateway) sendGrant(
+	ctx context.Context, epoch protocol.Epoch, requested protocol.Lease,
+) (protocol.Lease, error) {
+	sent := requested
+	switch {
+	case requested.ID == 0 && epoch.Mode != protocol.ModeTransparent:
+		sent.ID = g.chooseLeaseID()
+	case requested.ID != 0 && (epoch.FencedTerm != 0 || epoch.HasLink()):
+		if err := g.checkChosenID(ctx, epoch, requested); err != nil {
+			return protocol.Lease{}, err
 		}
 	}
-	lease, err := g.Clusters[epoch.Primary].Grant(ctx, requested)
+	lease, err := g.Clusters[epoch.Primary].Grant(ctx, sent)
 	switch {
 	case err == nil:
 		return lease, nil
+	case requested.ID == 0 && errors.Is(err, rpctypes.ErrGRPCLeaseExist):
+		return lease, errRetry
 	case requested.ID != 0 && isOutcomeUnknown(err):
 		return lease, fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
 	}
 	return lease, g.confirmResult(ctx, epoch, err)
 }
 
+// chooseLeaseID counts from a random serial, so two processes share an id only if their ranges overlap.
+func (g *Gateway) chooseLeaseID() int64 {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.LeaseSerial == 0 {
+		g.LeaseSerial = rand.Uint64()
+	}
+	g.LeaseSerial++
+	return protocol.NewLeaseID(g.LeaseSerial)
+}
+
+// checkChosenID refuses an id that an ended lease still occupies in a way that etcd's own check does not show.
+func (g *Gateway) checkChosenID(ctx context.Context, epoch protocol.Epoch, requested protocol.Lease) error {
+	state, err := g.confirmEpoch(ctx, epoch, requested.ID)
+	if err != nil || state.AnchorTTL != 0 || state.HasTombstone {
+		// With a tombstone, a client that repeats its grant would keep the cleanup revoking.
+		return cmp.Or(err, rpctypes.ErrGRPCLeaseExist)
+	}
+	if !state.MayOutlast(requested) {
+		return nil
+	}
+	// The standby's lease cannot be replaced, so after a handover the new one would have its TTL.
+	standby, deadline := epoch.Primary.GetOther(), g.Clock.GetTime()+standbyCheckTimeout
+	for g.GetEpoch() == epoch {
+		standbyState, err := g.observeState(ctx, standby, 0)
+		if position, found := standbyState.GetPosition(epoch); err == nil && found && position >= state.Revision {
+			earlier, err := g.Clusters[standby].InspectLease(ctx, requested.ID, false)
+			if err != nil || earlier.GrantedTTL > requested.TTL {
+				return rpctypes.ErrGRPCLeaseExist
+			}
+			return nil
+		}
+		if g.Clock.GetTime() >= deadline {
+			return rpctypes.ErrGRPCLeaseExist
+		}
+		if err := g.Clock.Sleep(ctx, idleInterval); err != nil {
+			return err
+		}
+	}
+	return errRetry
+}
+
 // completeGrant returns nil once lease, which was granted in grantEpoch, exists for clients in epoch.
-func (g *Gateway) completeGrant(ctx context.Context, grantEpoch, epoch protocol.Epoch, lease protocol.Lease) error {
+func (g *Gateway) completeGrant(ctx context.Context, grantEpoch, epoch protocol.Epoch, lease, requested protocol.Lease,
+) error {
 	if epoch.Mode == protocol.ModeTransparent {
 		if epoch == grantEpoch {
 			return g.confirmResult(ctx, epoch, nil)
@@ -86,11 +142,11 @@ func (g *Gateway) completeGrant(ctx context.Context, grantEpoch, epoch protocol.
 		}
 		return rpctypes.ErrGRPCLeaseNotFound
 	}
-	response, err := g.executeFenced(ctx, epoch, protocol.NewAnchorRequest(epoch, lease))
+	response, err := g.executeFenced(ctx, epoch, protocol.NewAnchorRequest(epoch, lease, requested))
 	if err != nil {
 		return err
 	}
-	// An adoption may have anchored the lease first.
+	// A reconciliation may have anchored the lease first.
 	hadAnchor, hadTombstone := protocol.ParseAnchorResponse(response)
 	if hadTombstone || hadAnchor && grantEpoch.RequiresAnchors() {
 		return rpctypes.ErrGRPCLeaseExist
@@ -115,7 +171,7 @@ func (g *Gateway) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) 
 			standbyTTLs, err = g.Clusters[epoch.Primary.GetOther()].Renew(ctx, leaseIDs)
 		}
 		if err == nil && epoch.RequiresAnchors() {
-			anchorTTLs, err = readAnchors(ctx, primary, leaseIDs)
+			anchorTTLs, err = readTTLs(ctx, primary, leaseIDs, protocol.NewAnchorsRequest)
 		}
 		if err != nil || g.confirmResult(ctx, epoch, nil) != nil {
 			return errRetry
@@ -133,7 +189,7 @@ func (g *Gateway) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) 
 
 // maskUnanchoredIDs returns leaseIDs with protocol.AbsentLeaseID in place of each that has no anchor.
 func maskUnanchoredIDs(ctx context.Context, cluster Cluster, leaseIDs []int64) ([]int64, error) {
-	ttls, err := readAnchors(ctx, cluster, leaseIDs)
+	ttls, err := readTTLs(ctx, cluster, leaseIDs, protocol.NewAnchorsRequest)
 	maskedIDs := slices.Clone(leaseIDs)
 	for index, ttl := range ttls {
 		if ttl == 0 {
@@ -143,13 +199,14 @@ func maskUnanchoredIDs(ctx context.Context, cluster Cluster, leaseIDs []int64) (
 	return maskedIDs, err
 }
 
-func readAnchors(ctx context.Context, cluster Cluster, leaseIDs []int64) (ttls []int64, err error) {
+func readTTLs(ctx context.Context, cluster Cluster, leaseIDs []int64, newRequest func([]int64) *pb.TxnRequest,
+) (ttls []int64, err error) {
 	for chunk := range slices.Chunk(leaseIDs, protocol.MaxAnchorCount) {
-		response, err := cluster.Txn(ctx, protocol.NewAnchorsRequest(chunk))
+		response, err := cluster.Txn(ctx, newRequest(chunk))
 		if err != nil {
 			return nil, err
 		}
-		chunkTTLs, err := protocol.ParseAnchors(response)
+		chunkTTLs, err := protocol.ParseTTLs(response)
 		if err != nil {
 			return nil, err
 		}
@@ -158,7 +215,7 @@ func readAnchors(ctx context.Context, cluster Cluster, leaseIDs []int64) (ttls [
 	return ttls, nil
 }
 
-// checkLease reports whether the lease exists in epoch, once that may be released. Its only error is errRetry.
+// checkLease reports whether the lease exists in epoch, once that may be exposed. Its only error is errRetry.
 func (g *Gateway) checkLease(ctx context.Context, epoch protocol.Epoch, leaseID int64) (exists bool, err error) {
 	if epoch.RequiresAnchors() {
 		state, err := g.confirmEpoch(ctx, epoch, leaseID)
@@ -192,7 +249,8 @@ func (g *Gateway) Revoke(ctx context.Context, leaseID int64) error {
 		hasExisted = true
 		switch err := primary.Revoke(ctx, leaseID); {
 		case isOutcomeUnknown(err):
-			return fmt.Errorf("%w: %w", ErrUnknownOutcome, err) // It may still arrive, and end a later lease with this id.
+			// It may still arrive, and end a later lease with this id.
+			return fmt.Errorf("%w: %w", ErrUnknownOutcome, err)
 		case err != nil:
 			return errRetry
 		}

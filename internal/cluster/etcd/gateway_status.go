@@ -35,9 +35,10 @@ type GatewayStatus struct {
 }
 
 // ReadGatewayStatus asks the gateway at the other end of connection, which is dialled like an etcd member.
-func ReadGatewayStatus(ctx context.Context, connection grpc.ClientConnInterface) (status GatewayStatus, err error) {
+func ReadGatewayStatus(ctx context.Context, connection grpc.ClientConnInterface, options ...grpc.CallOption,
+) (status GatewayStatus, err error) {
 	var response wrapperspb.BytesValue
-	err = connection.Invoke(ctx, "/"+statusServiceName+"/"+statusMethodName, &emptypb.Empty{}, &response)
+	err = connection.Invoke(ctx, "/"+statusServiceName+"/"+statusMethodName, &emptypb.Empty{}, &response, options...)
 	if err == nil {
 		err = json.Unmarshal(response.Value, &status)
 	}

@@ -50,13 +50,13 @@ func (s *scriptedSource) Read(context.Context, time.Duration) ([]protocol.Revisi
 
 func (s *scriptedSource) Close() {}
 
-// silentStandby ends the test's watch when the gateway asks it for a release.
-type silentStandby struct {
+// unresponsiveStandby ends the test's watch when the gateway asks it for a release.
+type unresponsiveStandby struct {
 	Cluster
 	cancel context.CancelFunc
 }
 
-func (s silentStandby) Txn(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error) {
+func (s unresponsiveStandby) Txn(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error) {
 	s.cancel()
 	return nil, ErrNotSent
 }
@@ -66,7 +66,9 @@ func TestWatchFindsSyncModeWithoutPolls(t *testing.T) {
 	for syncRevision, expected := range map[int64][]int64{2: nil, 6: {2, 3, 4, 5}} {
 		ctx, cancel := context.WithCancel(t.Context())
 		source := &scriptedSource{revision: 1, syncRevision: syncRevision}
-		gateway := &Gateway{Site: Site{Clusters: [2]Cluster{source, silentStandby{cancel: cancel}}, Clock: SystemClock{}}}
+		gateway := &Gateway{
+			Site: Site{Clusters: [2]Cluster{source, unresponsiveStandby{cancel: cancel}}, Clock: SystemClock{}},
+		}
 		if _, err := gateway.observeState(ctx, protocol.Source, 0); err != nil {
 			t.Fatal(err)
 		}
@@ -75,7 +77,8 @@ func TestWatchFindsSyncModeWithoutPolls(t *testing.T) {
 		}
 		var delivered []int64
 		_ = gateway.Watch(ctx, source.revision, false, func(revisions []protocol.Revision) {
-			if delivered = append(delivered, revisions[0].Number); len(delivered) > 10 {
+			delivered = append(delivered, revisions[0].Number)
+			if len(delivered) > 10 {
 				cancel()
 			}
 		})

@@ -116,10 +116,17 @@ func (i *inspection) inspectCluster(ctx context.Context, side protocol.Side) {
 }
 
 // checkAlarms uses the statuses, because etcd's own list of alarms takes a log entry.
-func (i *inspection) checkAlarms(_ context.Context, side protocol.Side) error {
+// A freeze is no fault of a standby, whose restore ends it.
+func (i *inspection) checkAlarms(ctx context.Context, side protocol.Side) error {
+	state, err := i.ReadState(ctx, side, 0)
+	if err != nil {
+		return err
+	}
+	isUnclaimedOrPrimary := side == protocol.Source && state.IsPrimary() || state.IsUnclaimedSource()
 	for _, inspected := range i.members[side] {
 		for _, text := range inspected.status.Errors {
-			if strings.Contains(text, "alarm:") {
+			isFreeze := strings.Contains(text, fmt.Sprint(freezeMemberID))
+			if strings.Contains(text, "alarm:") && (!isFreeze || isUnclaimedOrPrimary) {
 				i.fail("alarms", "remove its cause, then etcdctl alarm disarm", "cluster %s has an alarm: %q",
 					i.planned[side].Name, text)
 				return nil

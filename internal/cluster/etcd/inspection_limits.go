@@ -25,7 +25,7 @@ const (
 	maxProbedOperationCount = 4096
 	// grpcOverheadBytes is what etcd adds to --max-request-bytes for gRPC's own limit.
 	grpcOverheadBytes = 512 << 10
-	// defaultOperationCount is etcd's --max-txn-ops, which the transactions of the adoption need.
+	// defaultOperationCount is etcd's --max-txn-ops, which the transactions of the reconciliation need.
 	defaultOperationCount = 128
 	// maxQuotaPercent leaves room for the history that accumulates while a seed holds the compactions.
 	maxQuotaPercent = 80

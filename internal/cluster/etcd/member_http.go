@@ -13,6 +13,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/plan"
 )
 
 // maxPageBytes bounds a member's /metrics and /debug/vars, which have about 200 KiB.
@@ -24,17 +25,29 @@ type httpClient struct {
 	scheme string
 }
 
-// newHTTPClient takes a nil config for plaintext.
-func newHTTPClient(config *tls.Config, dial network.DialFunc) httpClient {
+// newHTTPClient reads files again for each connection.
+func newHTTPClient(files plan.TLSFiles, dial network.DialFunc) httpClient {
 	client := httpClient{scheme: "http://", Client: &http.Client{
 		Timeout:       callTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{
-			TLSClientConfig: config, IdleConnTimeout: time.Minute, DisableCompression: true,
+			IdleConnTimeout: time.Minute, DisableCompression: true,
 			DialContext: func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address) },
+			DialTLSContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+				config, err := files.LoadClientConfig()
+				if err != nil {
+					return nil, err
+				}
+				raw, err := dial(ctx, address)
+				if err != nil {
+					return nil, err
+				}
+				config.ServerName, _, _ = net.SplitHostPort(address)
+				return tls.Client(raw, config), nil // The transport completes the handshake.
+			},
 		},
 	}}
-	if config != nil {
+	if files != (plan.TLSFiles{}) {
 		client.scheme = "https://"
 	}
 	return client

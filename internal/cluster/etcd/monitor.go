@@ -94,6 +94,9 @@ func (s *strayScan) addRevisions(first, last int64) {
 // extendStrayScan reads through head. Revisions that have been compacted count as stray.
 func (s Site) extendStrayScan(ctx context.Context, side protocol.Side, scan *strayScan, head int64) error {
 	scan.through = max(scan.through, 1) // etcd's first revision has no event.
+	if scan.through >= head {
+		return nil
+	}
 	reader := s.Clusters[side].OpenReader(ctx, scan.through)
 	defer reader.Close()
 	for scan.through < head {

@@ -1,12 +1,9 @@
 package etcd
 
 import (
-	"crypto/tls"
 	"fmt"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/network"
@@ -18,6 +15,7 @@ type Connections struct {
 	Site
 	// Clients is indexed by protocol.Side, as are the other arrays.
 	Clients     [2]*Client
+	siteName    string
 	planned     [2]plan.Cluster
 	httpClients [2]httpClient
 	peerClients []httpClient
@@ -26,19 +24,20 @@ type Connections struct {
 
 // OpenSite does not connect yet. dial must add no TLS, because the plan's tls is added here.
 func OpenSite(site plan.Site, dial network.DialFunc) (*Connections, error) {
-	c := &Connections{Site: Site{Clock: SystemClock{}}, planned: [2]plan.Cluster{site.Source, site.Target}, dial: dial}
+	c := &Connections{Site: Site{Clock: SystemClock{}}, siteName: site.Name,
+		planned: [2]plan.Cluster{site.Source, site.Target}, dial: dial}
 	for side, planned := range c.planned {
-		config, err := planned.TLS.LoadClientConfig()
+		credentials, err := newCredentials(planned.TLS)
 		if planned.Version == codec.V2 {
 			c.Clients[side], err = newV2Client(site.Name, planned, dial)
 		} else if err == nil {
-			c.Clients[side], err = NewClient(planned.Endpoints, newCredentials(config), grpc.WithContextDialer(dial))
+			c.Clients[side], err = NewClient(planned.Endpoints, credentials, grpc.WithContextDialer(dial))
 		}
 		if err != nil {
 			c.Close()
 			return nil, fmt.Errorf("cluster %s: %w", planned.Name, err)
 		}
-		c.Clusters[side], c.httpClients[side] = c.Clients[side], newHTTPClient(config, dial)
+		c.Clusters[side], c.httpClients[side] = c.Clients[side], newHTTPClient(planned.TLS, dial)
 	}
 	return c, nil
 }
@@ -54,12 +53,4 @@ func (c *Connections) Close() {
 			client.Close()
 		}
 	}
-}
-
-// newCredentials takes a nil config for plaintext.
-func newCredentials(config *tls.Config) credentials.TransportCredentials {
-	if config == nil {
-		return insecure.NewCredentials()
-	}
-	return credentials.NewTLS(config)
 }

@@ -39,11 +39,10 @@ type ProposalTransport struct {
 // NewProposalTransport returns the transport to side. It reads the plan's peer_tls files.
 func (c *Connections) NewProposalTransport(side protocol.Side) (*ProposalTransport, error) {
 	planned := c.planned[side]
-	config, err := planned.PeerTLS.LoadClientConfig()
-	if err != nil {
+	if _, err := planned.PeerTLS.LoadClientConfig(); err != nil {
 		return nil, fmt.Errorf("peer_tls of cluster %s: %w", planned.Name, err)
 	}
-	client := newHTTPClient(config, c.dial)
+	client := newHTTPClient(planned.PeerTLS, c.dial)
 	return &ProposalTransport{members: c.Clients[side], peers: planned.Peers, client: client}, nil
 }
 
@@ -78,7 +77,9 @@ func (t *ProposalTransport) RaiseTerm(ctx context.Context, term uint64) error {
 	return t.sendToLeader(ctx, term, &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), Term: new(term + 1)})
 }
 
-func (t *ProposalTransport) proposeRequests(ctx context.Context, term uint64, requests []*pb.InternalRaftRequest) error {
+func (t *ProposalTransport) proposeRequests(
+	ctx context.Context, term uint64, requests []*pb.InternalRaftRequest,
+) error {
 	message := &raftpb.Message{Type: raftpb.MsgProp.Enum(), Term: &term}
 	for _, request := range requests {
 		request.Header = &pb.RequestHeader{ID: proposalID}

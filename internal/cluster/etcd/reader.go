@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
@@ -77,7 +79,7 @@ func (c *Client) openReader(ctx context.Context, after int64, isForClients, with
 	go func() {
 		defer close(reader.responses)
 		if reader.err == nil && reader.isImported {
-			// One watch of v2 catches up fast enough. A jump of its revision has no event.
+			// One watch of v2 catches up fast enough. A revision bump has no event.
 			reader.err = reader.readRange(kv.Prefix(""), after)
 		}
 		for reader.err == nil {
@@ -151,11 +153,16 @@ func (r *watchReader) takeQueued(timeout time.Duration) (taken queuedResponse, e
 
 // readHead returns the member's revision. It fails if the revision readable has been compacted.
 func (r *watchReader) readHead(ctx context.Context, readable int64) (int64, error) {
+	response, err := r.countKey(ctx, []byte(protocol.ReservedStart), readable)
+	return response.GetHeader().GetRevision(), err
+}
+
+// countKey asks the member whether it had key at revision.
+func (r *watchReader) countKey(ctx context.Context, key []byte, revision int64) (*pb.RangeResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	request := &pb.RangeRequest{Key: []byte(protocol.ReservedStart), Revision: readable, Serializable: true}
-	response, err := pb.NewKVClient(r.member).Range(ctx, request)
-	return response.GetHeader().GetRevision(), err
+	request := &pb.RangeRequest{Key: key, Revision: revision, Serializable: true, CountOnly: true}
+	return pb.NewKVClient(r.member).Range(ctx, request)
 }
 
 // readRound queues revisions after the given one, and returns the last. One lagging watch gets too few revisions a
@@ -210,11 +217,37 @@ func (r *watchReader) readRound(ctx context.Context, after int64) (int64, error)
 }
 
 func (r *watchReader) queueResponse(revisions []protocol.Revision, response *pb.WatchResponse, isLive bool) error {
+	if err := r.checkPreviousValues(response); err != nil {
+		return err
+	}
 	size := min(int64(proto.Size(response)), maxQueuedBytes)
 	if err := r.freeBytes.Acquire(r.ctx, size); err != nil {
 		return err
 	}
 	r.responses <- queuedResponse{revisions, size, isLive}
+	return nil
+}
+
+// checkPreviousValues fails if response lacks previous values that the member has. etcd records prev_kv only after it
+// has started a watch, and decides for a whole response. See journal/bugs/bug-etcd-watch-lacks-previous-values.md.
+func (r *watchReader) checkPreviousValues(response *pb.WatchResponse) error {
+	hasPrevious := func(event *mvccpb.Event) bool { return event.PrevKv != nil }
+	if !r.withPrevious || r.isImported || slices.ContainsFunc(response.Events, hasPrevious) {
+		return nil
+	}
+	for _, event := range slices.Backward(response.Events) {
+		if event.Kv.CreateRevision == event.Kv.ModRevision {
+			continue
+		}
+		switch previous, err := r.countKey(r.ctx, event.Kv.Key, event.Kv.ModRevision-1); {
+		case errors.Is(err, rpctypes.ErrGRPCCompacted):
+			return nil
+		case err != nil:
+			return err
+		case previous.Count > 0:
+			return fmt.Errorf("the watch has omitted the previous values of revision %d", event.Kv.ModRevision)
+		}
+	}
 	return nil
 }
 
@@ -234,7 +267,8 @@ func splitRevisions(response *pb.WatchResponse, after int64) ([]protocol.Revisio
 		return nil, fmt.Errorf("watch after revision %d: %w", after, err)
 	}
 	for _, revision := range revisions {
-		if after++; revision.Number != after {
+		after++
+		if revision.Number != after {
 			return nil, fmt.Errorf("the watch went from revision %d to %d: %w", after-1, revision.Number,
 				CompactedError{FirstRevision: revision.Number})
 		}

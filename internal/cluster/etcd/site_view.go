@@ -28,6 +28,8 @@ type siteView struct {
 	link         uint64
 	acknowledged int64
 	strayScans   [2]strayScan
+	// frozenRevisions holds the last revision of a cluster that this process has frozen, or 0.
+	frozenRevisions [2]int64
 }
 
 type head struct {
@@ -112,7 +114,7 @@ func (v *siteView) describeCluster(side protocol.Side, now time.Duration) replic
 	state := v.states[side]
 	status := replication.Status{
 		Cluster: v.names[side], Version: codec.Etcd.String(), Recovering: state.Revision == 0,
-		Position: newPosition(state.Revision), Released: newPosition(state.Revision),
+		Position: newPosition(state.Revision), Visible: newPosition(state.Revision),
 		PeerContactAge: now - v.readTimes[side.GetOther()],
 	}
 	if status.Recovering {
@@ -123,6 +125,7 @@ func (v *siteView) describeCluster(side protocol.Side, now time.Duration) replic
 	status.Adapter.Strays = scan.strays
 	status.Adapter.Strays.IsIncomplete = scan.through < state.Revision
 	status.Adapter.Strays.Shared = kv.Revision(scan.shared)
+	status.Adapter.IsFrozen = state.Revision == v.frozenRevisions[side]
 	if state.IsPrimary() {
 		status.Adapter.Preparation = state.Epoch.GetPreparation()
 		status.Adapter.SnapshotRevision = kv.Revision(state.Epoch.Base)
@@ -151,7 +154,7 @@ func (v *siteView) describeControl(side protocol.Side) replication.Control {
 	// The cluster's id names its keyspace until a seed stores that name.
 	keyspace := cmp.Or(epoch.Keyspace, kv.KeyspaceID(state.ClusterID>>1|1))
 	control := replication.Control{Phase: replication.PhaseReady, Link: replication.Link{Keyspace: keyspace},
-		Ballot: epoch.Ballot}
+		Generation: epoch.Generation}
 	isUnclaimed := state.IsUnclaimedSource() && (other.Epoch.Number == 0 || epoch.Number != 0)
 	switch {
 	case isUnclaimed:
@@ -171,7 +174,7 @@ func (v *siteView) describeControl(side protocol.Side) replication.Control {
 	phase, isLost := v.findLoss(side)
 	switch isMisplaced := epoch.Primary == side && !state.IsPrimary() && !isUnclaimed; {
 	case isMisplaced && side == protocol.Source:
-		// The rollback's replay has failed. The source still holds every released write, so it can take over.
+		// The rollback's replay has failed. The source still holds every visible write, so it can take over.
 		control.Configuration = replication.Configuration{
 			Epoch: epoch.GetDecidedEpoch() - 1, Primary: v.names[protocol.Target], Mode: replication.ModeSync,
 		}
@@ -195,7 +198,7 @@ func (v *siteView) getLinkState(side protocol.Side) replication.LinkState {
 	epoch := v.states[side].Epoch
 	phase, isStandbyLost := v.findLoss(side.GetOther())
 	switch {
-	case epoch.DecidedMode == replication.ModeStandalone || epoch.Seed == 0 || epoch.Mode == protocol.ModeAdopting:
+	case epoch.DecidedMode == replication.ModeStandalone || epoch.Seed == 0 || epoch.Mode == protocol.ModeReconciling:
 		return replication.LinkNone
 	case epoch.Mode == protocol.ModeSeeding && (!isStandbyLost || phase != replication.PhaseDiverged):
 		return replication.LinkSeeding

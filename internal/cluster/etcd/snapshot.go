@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/snapshot"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -20,6 +21,8 @@ type SavedSnapshot struct {
 	Standby  protocol.Side
 	Seed     replication.SeedID
 	Revision kv.Revision
+	// EtcdVersion is the primary's minor version, or "" for v2.
+	EtcdVersion string
 }
 
 // StrayError refuses a snapshot whose restore would erase writes that the primary may lack.
@@ -47,19 +50,22 @@ func (e *UncheckedError) Error() string {
 // PublishSnapshot makes the snapshot that save takes the only one of a link. save must first make a linearizable read
 // on the member that it copies, and returns the snapshot's revision. If the open link has a snapshot already, a new
 // link replaces it, unless the standby still follows or holds a stray write. A standby that has run must answer, unless
-// isDestroyed, which is indexed by side, has the operator's statement that its data is lost.
+// isDestroyed, which is indexed by side, has the operator's statement that its data is lost. One that answers is
+// frozen.
 func (d *Director) PublishSnapshot(ctx context.Context, isDestroyed [2]bool,
 	save func(primary protocol.Side) (int64, error),
 ) (SavedSnapshot, error) {
-	primary, err := d.findSeedablePrimary(ctx, isDestroyed)
-	if epoch := primary.Epoch; err == nil && !epoch.IsAwaitingSnapshot() {
-		link := replication.Link{SeedID: epoch.Seed + 1, Keyspace: epoch.Keyspace}
-		var step *protocol.Step
-		if step, err = primary.PlanSeed(epoch.GetDecidedEpoch(), link); err == nil {
-			err = d.executeStep(ctx, step)
-		}
-		if err == nil {
-			primary, err = d.ReadState(ctx, primary.Side, 0)
+	primary, standby, err := d.findSeedablePrimary(ctx, isDestroyed)
+	scan := strayScan{through: standby.GetSharedRevision(primary.Epoch)}
+	if err == nil {
+		err = d.checkErasable(ctx, standby, &scan)
+	}
+	if err == nil && (!primary.Epoch.IsAwaitingSnapshot() || standby.CheckAbandoned(primary) != nil) {
+		primary, err = d.openNextSeed(ctx, primary)
+	}
+	if err == nil && standby.Revision != 0 {
+		if standby, err = d.freezeStandby(ctx, standby, primary); err == nil {
+			err = d.checkErasable(ctx, standby, &scan)
 		}
 	}
 	if err != nil {
@@ -73,10 +79,26 @@ func (d *Director) PublishSnapshot(ctx context.Context, isDestroyed [2]bool,
 	if err == nil {
 		err = d.executeStep(ctx, step)
 	}
-	return SavedSnapshot{primary.Side.GetOther(), primary.Epoch.Seed, kv.Revision(revision)}, err
+	return SavedSnapshot{Standby: primary.Side.GetOther(), Seed: primary.Epoch.Seed, Revision: kv.Revision(revision)},
+		err
 }
 
-func (d *Director) findSeedablePrimary(ctx context.Context, isDestroyed [2]bool) (protocol.State, error) {
+// openNextSeed replaces the link of primary, and returns that cluster's state afterwards.
+func (d *Director) openNextSeed(ctx context.Context, primary protocol.State) (protocol.State, error) {
+	link := replication.Link{SeedID: primary.Epoch.Seed + 1, Keyspace: primary.Epoch.Keyspace}
+	step, err := primary.PlanSeed(primary.Epoch.GetDecidedEpoch(), link)
+	if err == nil {
+		err = d.executeStep(ctx, step)
+	}
+	if err != nil {
+		return primary, err
+	}
+	return d.ReadState(ctx, primary.Side, 0)
+}
+
+// findSeedablePrimary returns the zero standby if that cluster does not answer.
+func (d *Director) findSeedablePrimary(ctx context.Context, isDestroyed [2]bool,
+) (primary, standby protocol.State, err error) {
 	var view siteView
 	var readErr error
 	for _, side := range sides {
@@ -88,38 +110,80 @@ func (d *Director) findSeedablePrimary(ctx context.Context, isDestroyed [2]bool)
 		}
 	}
 	side, _ := view.findSender()
-	primary, standby := view.states[side], view.states[side.GetOther()]
-	phase, isLost := view.findLoss(standby.Side)
-	switch {
+	primary, standby = view.states[side], view.states[side.GetOther()]
+	switch _, isLost := view.findLoss(side.GetOther()); {
 	case primary.Revision == 0:
-		return primary, readErr
+		err = readErr
 	case !primary.IsPrimary() || primary.Epoch.Seed == 0 || !primary.Epoch.RequiresAnchors() ||
 		primary.Epoch.DecidedMode != replication.ModeAsync:
-		return primary, errors.Join(errors.New("no seed waits for a snapshot; next: cutover status"), readErr)
+		err = errors.Join(errors.New("no seed waits for a snapshot; next: cutover status"), readErr)
 	case standby.Revision == 0 && primary.Epoch.LastBase != 0 && !isDestroyed[side.GetOther()]:
-		return primary, &UncheckedError{side.GetOther(), readErr}
-	case standby.Revision == 0 || phase == replication.PhaseEmpty && standby.Revision == 1:
-		return primary, nil
-	case !isLost && primary.Epoch.Mode != protocol.ModeSeeding:
-		return primary, fmt.Errorf("the %s follows seed %d, and needs no snapshot", standby.Side, primary.Epoch.Seed)
+		err = &UncheckedError{side.GetOther(), readErr}
+	case standby.Revision != 0 && !isLost && primary.Epoch.Mode != protocol.ModeSeeding:
+		err = fmt.Errorf("the %s follows seed %d, and needs no snapshot", standby.Side, primary.Epoch.Seed)
 	}
-	scan := strayScan{through: standby.GetSharedRevision(primary.Epoch)}
-	if err := d.extendStrayScan(ctx, standby.Side, &scan, standby.Revision); err != nil {
-		return primary, err
-	}
-	if scan.strays.First != 0 {
-		return primary, &StrayError{standby.Side, scan.strays}
-	}
-	return primary, nil
+	return primary, standby, err
 }
 
-// SaveSnapshot is Director.PublishSnapshot with a new file at path, which it removes after an error. destroyed may
-// be empty.
-func (c *Connections) SaveSnapshot(ctx context.Context, path string, destroyed kv.ClusterName) (SavedSnapshot, error) {
+// checkErasable extends scan through the revision of standby, and returns a StrayError if it has found a write.
+func (d *Director) checkErasable(ctx context.Context, standby protocol.State, scan *strayScan) error {
+	if err := d.extendStrayScan(ctx, standby.Side, scan, standby.Revision); err != nil {
+		return err
+	}
+	if scan.strays.First != 0 {
+		return &StrayError{standby.Side, scan.strays}
+	}
+	return nil
+}
+
+// SnapshotOptions holds the operator's statements and access.
+type SnapshotOptions struct {
+	// Destroyed, unless it is empty, names the standby, whose data is lost.
+	Destroyed kv.ClusterName
+	// AcceptsOlderStandby skips the comparison of the clusters' versions.
+	AcceptsOlderStandby bool
+	// Credentials are the operator's, for the nodes of a v2 target. They are nil for plaintext.
+	Credentials *security.Credentials
+}
+
+// getEtcdVersion returns the minor version of side, or "" if that is v2 or has not answered.
+func (c *Connections) getEtcdVersion(side protocol.Side) string {
+	if c.Clients[side].v2Nodes != nil {
+		return ""
+	}
+	return getMinorVersion(c.Clients[side].GetStatus().GetVersion())
+}
+
+// checkStandbyVersion fails if the standby answers, and etcd does not support restoring the primary's snapshot there.
+func (c *Connections) checkStandbyVersion(ctx context.Context) error {
+	primary, standby, err := (&Director{Site: c.Site}).findSeedablePrimary(ctx, [2]bool{true, true})
+	if err != nil || standby.Revision == 0 {
+		return err
+	}
+	required, actual := c.getEtcdVersion(primary.Side), c.getEtcdVersion(standby.Side)
+	if actual != "" && actual < required {
+		return fmt.Errorf("cluster %s runs etcd %s, and etcd does not support restoring a snapshot of %s there; next: "+
+			"cutover retire; or add --accept-older-standby, and restore it with etcd %[3]s",
+			c.planned[standby.Side].Name,
+			actual, required)
+	}
+	return nil
+}
+
+// SaveSnapshot is Director.PublishSnapshot with a new file at path, which it removes after an error.
+func (c *Connections) SaveSnapshot(ctx context.Context, path string, options SnapshotOptions) (SavedSnapshot, error) {
+	destroyed := options.Destroyed
+	c.Clients[protocol.Target].dialAsOperator = options.Credentials.WrapDialer(c.dial,
+		security.Identity{Role: security.RoleNode, Site: c.siteName, Name: string(c.planned[protocol.Target].Name)})
 	isDestroyed := [2]bool{c.planned[0].Name == destroyed, c.planned[1].Name == destroyed}
 	if destroyed != "" && isDestroyed == [2]bool{} {
 		return SavedSnapshot{}, fmt.Errorf("--destroyed is %q, expected cluster %s or %s", destroyed, c.planned[0].Name,
 			c.planned[1].Name)
+	}
+	if !options.AcceptsOlderStandby {
+		if err := c.checkStandbyVersion(ctx); err != nil {
+			return SavedSnapshot{}, err
+		}
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
@@ -135,12 +199,14 @@ func (c *Connections) SaveSnapshot(ctx context.Context, path string, destroyed k
 		return readSnapshotRevision(file)
 	})
 	if unchecked, isUnchecked := errors.AsType[*UncheckedError](err); isUnchecked {
-		err = fmt.Errorf("%w; next: start it with its data; or, if that is lost or it has never run, add --destroyed %s", err,
+		err = fmt.Errorf(
+			"%w; next: start it with its data; or, if that is lost or it has never run, add --destroyed %s", err,
 			c.planned[unchecked.Standby].Name)
 	}
 	if err != nil {
 		return SavedSnapshot{}, errors.Join(err, os.Remove(path))
 	}
+	saved.EtcdVersion = c.getEtcdVersion(saved.Standby.GetOther())
 	return saved, nil
 }
 

@@ -73,7 +73,8 @@ func newV2Client(siteName string, planned plan.Cluster, dial network.DialFunc) (
 
 func startV2Node(cluster kv.ClusterName, address string, dial network.DialFunc) *v2Node {
 	n := &v2Node{address: address, cluster: cluster, listener: bufconn.Listen(pipeBytes),
-		endpoint: wire.NewEndpointClient(codec.V2, address, dial), service: wire.NewNodeService(codec.V2, address, dial)}
+		endpoint: wire.NewEndpointClient(codec.V2, address, dial),
+		service:  wire.NewNodeService(codec.V2, address, dial)}
 	n.status.Store(&replication.Status{})
 	n.server = grpc.NewServer(grpc.UnaryInterceptor(n.interceptCall), grpc.MaxRecvMsgSize(math.MaxInt32),
 		grpc.StaticStreamWindowSize(windowBytes), grpc.StaticConnWindowSize(windowBytes))

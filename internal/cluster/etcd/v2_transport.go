@@ -1,7 +1,9 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,10 +20,20 @@ type v2Transport struct {
 	nodes *Client
 	// lastID is that of the last transaction. Its guard makes a copy harmless.
 	lastID kv.RequestID
+	// retried is the cursor of the last replay that found its lease absent, and attemptIndex is that of its next
+	// grants.
+	retried      protocol.Cursor
+	attemptIndex uint64
 }
 
-// getV2Term returns the protocol.State.Term of a v2 cluster. It is above protocol.UnfencedTerm, and changes only with an
-// import, which forgets the grants that have been executed.
+const (
+	// maxGrantAttemptCount bounds the writers of a link, whose ids differ in the bits from attemptShift on.
+	maxGrantAttemptCount = 100
+	attemptShift         = 56
+)
+
+// getV2Term returns the protocol.State.Term of a v2 cluster. It is above protocol.UnfencedTerm, and changes only with
+// an import, which forgets the grants that have been executed.
 func getV2Term(keyspace kv.KeyspaceID) uint64 { return uint64(keyspace) | 1<<63 }
 
 // NewTransport returns the transport to side. Connections.Close ends its connections.
@@ -42,7 +54,12 @@ func (t *v2Transport) Send(ctx context.Context, term uint64, batch []protocol.Re
 		writes, replayCount, err := t.encodeCall(batch)
 		if err == nil {
 			err = t.nodes.callMember(ctx, func(ctx context.Context, selected *member) error {
-				return t.nodes.v2Nodes[selected.address].sendWrites(ctx, term, writes)
+				node := t.nodes.v2Nodes[selected.address]
+				err := node.sendWrites(ctx, term, writes)
+				if failed, isAbsent := errors.AsType[*absentLeaseError](err); isAbsent {
+					return t.prepareNextGrant(ctx, node, batch[failed.replayIndex], failed)
+				}
+				return err
 			})
 		}
 		if err != nil {
@@ -53,11 +70,36 @@ func (t *v2Transport) Send(ctx context.Context, term uint64, batch []protocol.Re
 	return nil
 }
 
+// absentLeaseError means that a replay's guard held, and that it puts a key with a lease that the cluster lacks.
+type absentLeaseError struct {
+	error
+	replayIndex int
+}
+
+// prepareNextGrant gives the grants of replay new ids, because those just sent were refused, or their leases have
+// expired since. The mirror passes replay only once the new ids have been executed, so no copy of them stays in doubt.
+func (t *v2Transport) prepareNextGrant(ctx context.Context, node *v2Node, replay protocol.Replay, cause error) error {
+	switch status, err := node.readStatus(ctx); {
+	case err != nil || len(replay.Grants) == 0:
+		return cmp.Or(err, cause)
+	case status.DatabaseBytes >= status.MaxDatabaseBytes:
+		return kv.NewError(kv.CodeNoSpace, "the database has reached its limit of %d bytes", status.MaxDatabaseBytes)
+	case t.retried != replay.Cursor:
+		t.retried, t.attemptIndex = replay.Cursor, 0
+	case t.attemptIndex == maxGrantAttemptCount:
+		return fmt.Errorf("%w: v2 has refused its grants %d times", protocol.ErrReplayTooLarge, maxGrantAttemptCount)
+	}
+	t.attemptIndex++
+	return cause
+}
+
 // encodeCall returns the writes of the first replays that fit into one call, which is at least one. It keeps a grant
-// with its anchor, because a lease that expired between them could not be granted again.
+// with its anchor. A second grant of one lease id starts another call, so it cannot take the place of the first.
 func (t *v2Transport) encodeCall(batch []protocol.Replay) (writes []*kv.Request, replayCount int, err error) {
 	var usage replication.BatchUsage
 	exceedsCall := func(write *kv.Request) bool { return !usage.TryAdd(write) }
+	isGranted := map[kv.LeaseID]bool{}
+	isRepeated := func(write *kv.Request) bool { return write.Grant != nil && isGranted[write.Grant.ID] }
 	for index, replay := range batch {
 		t.lastID.Sequence++
 		write := &kv.Request{Op: etcdapi.DecodeTxn(replay.Transaction), ID: t.lastID, OldestPending: t.lastID.Sequence}
@@ -65,23 +107,31 @@ func (t *v2Transport) encodeCall(batch []protocol.Replay) (writes []*kv.Request,
 		if err != nil && index == 0 {
 			return nil, 0, fmt.Errorf("%w: v2 refuses it: %w", protocol.ErrReplayTooLarge, err)
 		}
-		added := append(listGrants(replay), write)
-		if err != nil || slices.ContainsFunc(added, exceedsCall) {
+		added := append(t.listGrants(replay), write)
+		if err != nil || slices.ContainsFunc(added, isRepeated) || slices.ContainsFunc(added, exceedsCall) {
 			if index == 0 {
 				return added, 1, nil
 			}
 			return writes, index, nil
 		}
 		writes = append(writes, added...)
+		for _, lease := range replay.Grants {
+			isGranted[kv.LeaseID(lease.ID)] = true
+		}
 	}
 	return writes, len(batch), nil
 }
 
-// listGrants derives each id from the link and the revision, so that all bridges use the same one. v2 then executes a
-// grant at most once, and a late copy cannot revive a lease that has ended. A bridge sends the grants in order.
-func listGrants(replay protocol.Replay) (writes []*kv.Request) {
+// listGrants derives each id from the link, the revision and the attempt, so that all bridges use the same one. v2 then
+// executes a grant at most once, and a late copy cannot revive a lease that has ended. A bridge sends the grants in
+// order.
+func (t *v2Transport) listGrants(replay protocol.Replay) (writes []*kv.Request) {
+	writer := replay.Cursor.Link
+	if replay.Cursor == t.retried {
+		writer += t.attemptIndex << attemptShift
+	}
 	for index, lease := range replay.Grants {
-		id := kv.RequestID{Writer: kv.WriterID(replay.Cursor.Link),
+		id := kv.RequestID{Writer: kv.WriterID(writer),
 			Sequence: kv.RequestSequence(replay.Cursor.Revision*protocol.MaxAnchorCount + int64(index))}
 		writes = append(writes, &kv.Request{ID: id, OldestPending: id.Sequence,
 			Grant: &kv.GrantRequest{ID: kv.LeaseID(lease.ID), TTLSeconds: lease.TTL}})
@@ -89,26 +139,36 @@ func listGrants(replay protocol.Replay) (writes []*kv.Request) {
 	return writes
 }
 
-// sendWrites returns the first error of writes, other than those of a grant that has been executed before.
+// sendWrites returns the first error of a replay. That also shows whether its grants have taken effect.
 func (n *v2Node) sendWrites(ctx context.Context, term uint64, writes []*kv.Request) error {
 	control := &n.status.Load().Control
 	epoch, keyspace := control.Configuration.Epoch, control.Link.Keyspace
 	if getV2Term(keyspace) != term {
-		return fmt.Errorf("%s holds keyspace %d, which is not the import that the replays were read for", n.address, keyspace)
+		return fmt.Errorf("%s holds keyspace %d, which is not the import that the replays were read for", n.address,
+			keyspace)
 	}
 	if len(writes) == 1 {
 		// It may be too large for a batch.
-		_, err := n.endpoint.Forward(ctx, &replication.ForwardRequest{Epoch: epoch, Keyspace: keyspace, Request: writes[0]})
+		_, err := n.endpoint.Forward(ctx,
+			&replication.ForwardRequest{Epoch: epoch, Keyspace: keyspace, Request: writes[0]})
 		return err
 	}
-	results, err := n.endpoint.ForwardWrites(ctx, &replication.WriteBatch{Epoch: epoch, Keyspace: keyspace, Writes: writes})
+	results, err := n.endpoint.ForwardWrites(ctx,
+		&replication.WriteBatch{Epoch: epoch, Keyspace: keyspace, Writes: writes})
 	if err != nil {
 		return err
 	}
-	for _, result := range results.Results {
-		if err := result.Error; err != nil && err.Code != kv.CodeLeaseExists && err.Code != kv.CodeUnknownOutcome {
+	replayIndex := 0
+	for index, result := range results.Results {
+		switch err := result.Error; {
+		case writes[index].Grant != nil:
+			continue
+		case err != nil && err.Code == kv.CodeLeaseNotFound:
+			return &absentLeaseError{err, replayIndex}
+		case err != nil && err.Code != kv.CodeUnknownOutcome:
 			return err
 		}
+		replayIndex++
 	}
 	return nil
 }

@@ -42,7 +42,7 @@ func (p *writerPool) releaseID(id kv.RequestID) {
 }
 
 // sendV2Txn is sendTxn for v2, which deduplicates writes. So a write whose node has failed is sent to another, for up
-// to silenceTimeout.
+// to idleTimeout.
 func (c *Client) sendV2Txn(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResponse, error) {
 	request := &kv.Request{Op: etcdapi.DecodeTxn(txn)}
 	if err := request.Validate(); err != nil {
@@ -58,7 +58,7 @@ func (c *Client) sendV2Txn(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResp
 	if !isNodeFailure(firstErr) || errors.Is(firstErr, ErrNotSent) {
 		return response, firstErr
 	}
-	for start := time.Now(); time.Since(start) < silenceTimeout && ctx.Err() == nil; {
+	for start := time.Now(); time.Since(start) < idleTimeout && ctx.Err() == nil; {
 		response, err := c.callV2Node(ctx, request)
 		if err == nil && response.Succeeded {
 			return response, nil
@@ -83,7 +83,7 @@ func (c *Client) callV2Node(ctx context.Context, request *kv.Request) (response 
 		node := c.v2Nodes[selected.address]
 		known := node.status.Load()
 		if request.ID.Writer != 0 && request.Floor == 0 {
-			request.Floor = known.Released.Revision // It shows that the write follows those of every evicted writer.
+			request.Floor = known.Visible.Revision // It shows that the write follows those of every evicted writer.
 		}
 		result, err := node.service.Do(ctx, request)
 		if errors.Is(err, kv.ErrUnavailable) {

@@ -31,7 +31,8 @@ type Framing interface {
 }
 
 // Blobs stores framed chunks and roots. Its methods may run concurrently.
-// Missing or damaged data is reported as ErrCorrupt. A failed write may be repeated, unless it returns the result of MarkPermanent.
+// Missing or damaged data is reported as ErrCorrupt. A failed write may be repeated, unless it returns the result of
+// MarkPermanent.
 type Blobs interface {
 	// WriteChunk returns once frame has reached the device, and does not retain it.
 	// The chunk need not survive a crash until the next WriteRoot.

@@ -83,7 +83,8 @@ func writeChunksUntilDone(ctx context.Context, b *testing.B, store *disk.Store) 
 			}
 			return count
 		}
-		if ids = append(ids, id); len(ids) == 400 {
+		ids = append(ids, id)
+		if len(ids) == 400 {
 			store.Release(ids[:200])
 			ids = ids[200:]
 		}

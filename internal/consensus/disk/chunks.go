@@ -34,10 +34,10 @@ func (s *Store) WriteChunk(ctx context.Context, data []byte) (ChunkID, error) {
 	if len(data) > MaxChunkBytes {
 		return 0, fmt.Errorf("chunk of %d bytes exceeds the limit of %d", len(data), MaxChunkBytes)
 	}
-	if err := s.pacer.acquireTurn(ctx, len(data)); err != nil {
+	if err := s.pacer.acquireToken(ctx, len(data)); err != nil {
 		return 0, err
 	}
-	defer s.pacer.releaseTurn()
+	defer s.pacer.releaseToken()
 	id := s.references.allocateChunk()
 	s.references.setSize(id, len(data))
 	frame := append(s.backend.startFrame(s.chunkBuffer), data...)
@@ -187,9 +187,9 @@ func (s *Store) deleteChunks(ids []ChunkID) error {
 }
 
 func (s *Store) runDeletion(ctx context.Context, deletion func() error) error {
-	if err := s.pacer.acquireTurn(ctx, deletionCostBytes); err != nil {
+	if err := s.pacer.acquireToken(ctx, deletionCostBytes); err != nil {
 		return err
 	}
-	defer s.pacer.releaseTurn()
+	defer s.pacer.releaseToken()
 	return deletion()
 }

@@ -10,7 +10,8 @@ import (
 	"github.com/zorvanne/cutover/internal/base/codec"
 )
 
-// CopyDirectory copies a data directory that no process has open, and returns its format and the latest modification time of its entries.
+// CopyDirectory copies a data directory that no process has open, and returns its format and the latest modification
+// time of its entries.
 func CopyDirectory(
 	directory, copyPath string, backends map[codec.Format]Backend,
 ) (format codec.Format, modifiedAt time.Time, err error) {
@@ -21,7 +22,8 @@ func CopyDirectory(
 	defer func() { err = errors.Join(err, unlockDirectory(lockFile)) }()
 	files := os.DirFS(directory)
 	for _, candidate := range []codec.Format{codec.V1, codec.V2} {
-		if markers, _ := fs.Glob(files, markerPrefix+candidate.String()+".*"); len(markers) > 0 { // The pattern is valid.
+		// The pattern is valid.
+		if markers, _ := fs.Glob(files, markerPrefix+candidate.String()+".*"); len(markers) > 0 {
 			format = candidate
 		}
 	}

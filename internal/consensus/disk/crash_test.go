@@ -43,14 +43,16 @@ func (childFailer) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(f
 func runCheckpointLoop(t testsupport.Failer, backend disk.Backend, directory string) {
 	store := openStore(t, backend, directory)
 	for index := verifyStore(t, store) + 1; ; index++ {
-		testsupport.RequireNoError(t, store.AppendLog(newHardState(1, index), newEntries(index, index, 1, crashEntryBytes), true))
+		testsupport.RequireNoError(t,
+			store.AppendLog(newHardState(1, index), newEntries(index, index, 1, crashEntryBytes), true))
 		_, err := fmt.Println(index)
 		testsupport.RequireNoError(t, err)
 		if index%checkpointInterval != 0 {
 			continue
 		}
 		chunks := []disk.ChunkID{writeChunk(t, store, newData(index, 50_000))}
-		testsupport.RequireNoError(t, store.SaveRoot("checkpoint", disk.Root{Data: binary.AppendUvarint(nil, index), Chunks: chunks}))
+		testsupport.RequireNoError(t,
+			store.SaveRoot("checkpoint", disk.Root{Data: binary.AppendUvarint(nil, index), Chunks: chunks}))
 		store.Release(chunks)
 		if index%(10*checkpointInterval) == 0 {
 			testsupport.RequireNoError(t, store.ResetLog())
@@ -78,11 +80,13 @@ func verifyStore(t testsupport.Failer, store *disk.Store) uint64 {
 }
 
 func TestKilledProcessLosesNothingSynced(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	runForEachBackend(t, func(t *testing.T, backend disk.Backend) {
 		directory, random := t.TempDir(), rand.New(rand.NewPCG(1, 2))
 		for range 8 {
 			child := exec.CommandContext(t.Context(), os.Args[0])
-			child.Env = append(os.Environ(), crashDirectoryVariable+"="+directory, crashBackendVariable+"="+backend.Format.String())
+			child.Env = append(os.Environ(), crashDirectoryVariable+"="+directory,
+				crashBackendVariable+"="+backend.Format.String())
 			child.Stderr = os.Stderr
 			output, err := child.StdoutPipe()
 			testsupport.RequireNoError(t, err)
@@ -92,7 +96,8 @@ func TestKilledProcessLosesNothingSynced(t *testing.T) {
 			for lines := bufio.NewScanner(output); lines.Scan(); {
 				syncedIndex, err = strconv.ParseUint(lines.Text(), 10, 64)
 				testsupport.RequireNoError(t, err)
-				if remainingCount--; remainingCount == 0 {
+				remainingCount--
+				if remainingCount == 0 {
 					time.Sleep(time.Duration(random.IntN(5000)) * time.Microsecond)
 					testsupport.RequireNoError(t, child.Process.Kill())
 				}

@@ -23,7 +23,8 @@ func FuzzParseFrame(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte, salt uint64) {
 		for _, backend := range backends {
-			if payload, valid := backend.Framing.ParseFrame(data, salt); valid && !bytes.HasPrefix(data, sealFrame(backend, payload, salt)) {
+			if payload, valid := backend.Framing.ParseFrame(data, salt); valid &&
+				!bytes.HasPrefix(data, sealFrame(backend, payload, salt)) {
 				t.Fatalf("%s accepted a frame that SealFrame does not produce", backend.Format)
 			}
 			frame := sealFrame(backend, data, salt)
@@ -60,14 +61,16 @@ func FuzzReplaySegment(f *testing.F) {
 			closeStore(t, openStore(t, backend, directory))
 			frame := sealFrame(backend, payload, 0)
 			segment := bytes.Join([][]byte{sealFrame(backend, header, 1), frame, garbage, frame}, nil)
-			testsupport.RequireNoError(t, os.WriteFile(filepath.Join(directory, backend.LogDirectory, "0000000000000001.log"), segment, 0o600))
+			testsupport.RequireNoError(t,
+				os.WriteFile(filepath.Join(directory, backend.LogDirectory, "0000000000000001.log"), segment, 0o600))
 			log, err := recoverLog(backend, directory)
 			if err != nil && !errors.Is(err, disk.ErrCorrupt) && !errors.Is(err, disk.ErrUndecodable) {
 				t.Fatalf("error = %v, expected none, ErrCorrupt or ErrUndecodable", err)
 			}
 			for i, entry := range log.Entries {
 				if entry.GetIndex() != log.Entries[0].GetIndex()+uint64(i) {
-					t.Fatalf("entry %d has index %d, but the first has %d", i, entry.GetIndex(), log.Entries[0].GetIndex())
+					t.Fatalf("entry %d has index %d, but the first has %d", i, entry.GetIndex(),
+						log.Entries[0].GetIndex())
 				}
 			}
 		}

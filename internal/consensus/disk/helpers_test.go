@@ -73,7 +73,10 @@ func newData(seed uint64, size int) []byte {
 
 func newEntries(first, last, term uint64, size int) (entries []*raftpb.Entry) {
 	for index := first; index <= last; index++ {
-		entries = append(entries, &raftpb.Entry{Index: new(index), Term: new(term), Type: new(raftpb.EntryType(index % 3)), Data: newData(index+term<<16, size)})
+		entries = append(entries, &raftpb.Entry{
+			Index: new(index), Term: new(term), Type: new(raftpb.EntryType(index % 3)),
+			Data: newData(index+term<<16, size),
+		})
 	}
 	return entries
 }
@@ -85,7 +88,8 @@ func newHardState(term, commit uint64) *raftpb.HardState {
 func requireEntries(t testsupport.Failer, actual, expected []*raftpb.Entry) {
 	t.Helper()
 	if !slices.EqualFunc(actual, expected, func(a, b *raftpb.Entry) bool {
-		return a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && a.GetType() == b.GetType() && bytes.Equal(a.GetData(), b.GetData())
+		return a.GetIndex() == b.GetIndex() && a.GetTerm() == b.GetTerm() && a.GetType() == b.GetType() &&
+			bytes.Equal(a.GetData(), b.GetData())
 	}) {
 		t.Fatalf("recovered %d entries that differ from the %d expected", len(actual), len(expected))
 	}
@@ -93,7 +97,8 @@ func requireEntries(t testsupport.Failer, actual, expected []*raftpb.Entry) {
 
 func requireHardState(t testsupport.Failer, actual, expected *raftpb.HardState) {
 	t.Helper()
-	if actual.GetTerm() != expected.GetTerm() || actual.GetVote() != expected.GetVote() || actual.GetCommit() != expected.GetCommit() {
+	if actual.GetTerm() != expected.GetTerm() || actual.GetVote() != expected.GetVote() ||
+		actual.GetCommit() != expected.GetCommit() {
 		t.Fatalf("hard state = %v, expected %v", actual, expected)
 	}
 }

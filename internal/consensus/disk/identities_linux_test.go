@@ -95,9 +95,10 @@ func TestMaintainedDirectoryIsNotACopy(t *testing.T) {
 				directory = moved
 			},
 			"chown": func() {
-				testsupport.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ os.DirEntry, err error) error {
-					return errors.Join(err, os.Chown(path, os.Getuid(), os.Getgid()))
-				}))
+				testsupport.RequireNoError(t,
+					filepath.WalkDir(directory, func(path string, _ os.DirEntry, err error) error {
+						return errors.Join(err, os.Chown(path, os.Getuid(), os.Getgid()))
+					}))
 			},
 			"the reuse of segments": func() { extendLog(t, backend, directory, false) },
 			"corruption":            replaceContents,
@@ -130,7 +131,8 @@ func TestPowerLossIsNeverTakenForACopy(t *testing.T) {
 			}
 		}
 		for _, backend := range backends {
-			w := startWorkload(t, backend, openStep, recordIdentitiesStep, newAppendStep(1, 2, 1, true), resetStep, resetStep, closeStep)
+			w := startWorkload(t, backend, openStep, recordIdentitiesStep, newAppendStep(1, 2, 1, true), resetStep,
+				resetStep, closeStep)
 			w.files.CheckPowerLosses(0, checkOriginal(backend))
 
 			path := filepath.Join(w.files.GetPath(dataDirectoryName), disk.IdentitiesName)

@@ -119,7 +119,8 @@ func (l *writeAheadLog) appendRecord(state *raftpb.HardState, entries []*raftpb.
 		record.State = &hardState{Term: state.GetTerm(), Vote: state.GetVote(), Commit: state.GetCommit()}
 	}
 	for _, entry := range entries {
-		record.Entries = append(record.Entries, logEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Type: entry.GetType(), Data: entry.GetData()})
+		record.Entries = append(record.Entries,
+			logEntry{Index: entry.GetIndex(), Term: entry.GetTerm(), Type: entry.GetType(), Data: entry.GetData()})
 		maxIndex = max(maxIndex, entry.GetIndex())
 	}
 	defer clear(record.Entries)
@@ -146,7 +147,8 @@ func (l *writeAheadLog) writeRecord(record *logRecord) error {
 		l.buffer = frame
 	}
 	for offset := 0; offset < len(frame); offset += maxWriteBytes {
-		if _, err := l.file.WriteAt(frame[offset:min(offset+maxWriteBytes, len(frame))], l.size+int64(offset)); err != nil {
+		if _, err := l.file.WriteAt(frame[offset:min(offset+maxWriteBytes, len(frame))],
+			l.size+int64(offset)); err != nil {
 			return err
 		}
 	}

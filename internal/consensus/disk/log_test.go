@@ -43,7 +43,8 @@ func TestLogMatchesModel(t *testing.T) {
 					testsupport.RequireNoError(t, err)
 					requireHardState(t, log.HardState, state)
 					if len(log.Entries) > len(model) || uint64(len(log.Entries)) < last-truncated {
-						t.Fatalf("recovered %d entries, expected %d to %d", len(log.Entries), last-truncated, len(model))
+						t.Fatalf("recovered %d entries, expected %d to %d", len(log.Entries), last-truncated,
+							len(model))
 					}
 					requireEntries(t, log.Entries, model[len(model)-len(log.Entries):])
 				default:
@@ -57,7 +58,9 @@ func TestLogMatchesModel(t *testing.T) {
 						changed = state
 					}
 					testsupport.RequireNoError(t, store.AppendLog(changed, entries, action == 5))
-					model = append(slices.DeleteFunc(model, func(entry *raftpb.Entry) bool { return entry.GetIndex() >= first }), entries...)
+					model = append(slices.DeleteFunc(model, func(entry *raftpb.Entry) bool {
+						return entry.GetIndex() >= first
+					}), entries...)
 				}
 			}
 		})
@@ -81,7 +84,8 @@ func newCrashImage(t *testing.T, backend disk.Backend, syncedCount int) crashIma
 	path := listLogFiles(t, backend, directory, ".log")[0]
 	image := crashImage{entries: newEntries(1, 4, 1, 10), recordEnds: []int{len(readFile(t, path))}}
 	for i := range image.entries {
-		testsupport.RequireNoError(t, store.AppendLog(newHardState(1, uint64(i)), image.entries[i:i+1], i < syncedCount))
+		testsupport.RequireNoError(t,
+			store.AppendLog(newHardState(1, uint64(i)), image.entries[i:i+1], i < syncedCount))
 		image.recordEnds = append(image.recordEnds, len(readFile(t, path)))
 	}
 	image.directory, image.data = copyDirectory(t, directory), readFile(t, path)
@@ -139,7 +143,9 @@ func TestRecordsAfterTornWriteNeverReappear(t *testing.T) {
 }
 
 // newSegmentedLog returns a closed directory with one entry in each of segmentCount segments.
-func newSegmentedLog(t *testing.T, backend disk.Backend, segmentCount uint64) (directory string, entries []*raftpb.Entry) {
+func newSegmentedLog(
+	t *testing.T, backend disk.Backend, segmentCount uint64,
+) (directory string, entries []*raftpb.Entry) {
 	directory, entries = t.TempDir(), newEntries(1, segmentCount, 1, 100)
 	for i := range entries {
 		store := openStore(t, backend, directory)
@@ -151,9 +157,13 @@ func newSegmentedLog(t *testing.T, backend disk.Backend, segmentCount uint64) (d
 
 func TestDamagedSegmentsAreCorruption(t *testing.T) {
 	damages := map[string]func(t *testing.T, paths []string){
-		"missing segment":   func(t *testing.T, paths []string) { testsupport.RequireNoError(t, os.Remove(paths[1])) },
-		"truncated segment": func(t *testing.T, paths []string) { testsupport.RequireNoError(t, os.Truncate(paths[1], 100)) },
-		"empty last":        func(t *testing.T, paths []string) { testsupport.RequireNoError(t, os.Truncate(paths[2], 0)) },
+		"missing segment": func(t *testing.T, paths []string) { testsupport.RequireNoError(t, os.Remove(paths[1])) },
+		"truncated segment": func(t *testing.T, paths []string) {
+			testsupport.RequireNoError(t, os.Truncate(paths[1], 100))
+		},
+		"empty last": func(t *testing.T, paths []string) {
+			testsupport.RequireNoError(t, os.Truncate(paths[2], 0))
+		},
 		"misdirected write": func(t *testing.T, paths []string) { writeFile(t, paths[2], readFile(t, paths[1])) },
 		"last record before a clean close": func(t *testing.T, paths []string) {
 			writeFile(t, paths[2], flipBit(readFile(t, paths[2]), 100))
@@ -189,7 +199,8 @@ func TestCrashBetweenStepsOfReset(t *testing.T) {
 			requireEntries(t, log.Entries, entries)
 		}
 		oldSegments := listLogFiles(t, backend, before, ".log")
-		testsupport.RequireNoError(t, os.Rename(spare, filepath.Join(before, backend.LogDirectory, filepath.Base(newSegment))))
+		testsupport.RequireNoError(t,
+			os.Rename(spare, filepath.Join(before, backend.LogDirectory, filepath.Base(newSegment))))
 		for i, path := range oldSegments {
 			log, err := recoverLog(backend, before)
 			testsupport.RequireNoError(t, err)
@@ -224,7 +235,9 @@ func TestExcessSparesAreDeleted(t *testing.T) {
 	store := openStore(t, backend, directory)
 	defer closeStore(t, store)
 	testsupport.RequireNoError(t, store.TruncateLog(15))
-	testsupport.WaitUntil(t, testTimeout, "10 spares remain", func() bool { return len(listLogFiles(t, backend, directory, ".spare")) == 10 })
+	testsupport.WaitUntil(t, testTimeout, "10 spares remain", func() bool {
+		return len(listLogFiles(t, backend, directory, ".spare")) == 10
+	})
 }
 
 // After a failed sync Linux keeps the pages readable, marks them clean, and lets the next sync succeed.

@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	// The format marker is an empty file named markerPrefix + "<format>.<feature version>", so it changes atomically and
-	// has no contents that could be damaged. The feature version is the lowest that a build needs to read the directory.
+	// The format marker is an empty file named markerPrefix + "<format>.<feature version>", so it changes atomically
+	// and has no contents that could be damaged. The feature version is the lowest that a build needs to read the
+	// directory.
 	markerPrefix = "CUTOVER-"
 	// lostAndFoundName is present in an otherwise empty mount point.
 	lostAndFoundName = "lost+found"
@@ -56,7 +57,8 @@ func (s *Store) readMarker() (version.Number, error) {
 		_, digits, _ := strings.Cut(marker, ".")
 		number, err := strconv.ParseUint(digits, 10, 32)
 		if err != nil || number == 0 || entry.Name() != s.getMarkerName(version.Number(number)) {
-			return 0, fmt.Errorf("%w: it holds format %s, and this node reads format %s", ErrWrongVersion, marker, s.backend.Format)
+			return 0, fmt.Errorf("%w: it holds format %s, and this node reads format %s", ErrWrongVersion, marker,
+				s.backend.Format)
 		}
 		if err := version.CheckSupported("format "+marker, version.Number(number)); err != nil {
 			return 0, fmt.Errorf("%w: a newer release wrote it: %w", ErrWrongVersion, err)
@@ -86,7 +88,8 @@ func (s *Store) setMarker(number version.Number) (err error) {
 	if previous := s.GetRequiredVersion(); previous == 0 {
 		err = createEmptyFile(s.directory, s.getMarkerName(number))
 	} else if previous != number {
-		err = os.Rename(filepath.Join(s.directory, s.getMarkerName(previous)), filepath.Join(s.directory, s.getMarkerName(number)))
+		err = os.Rename(filepath.Join(s.directory, s.getMarkerName(previous)),
+			filepath.Join(s.directory, s.getMarkerName(number)))
 	}
 	if err == nil {
 		err = SyncDirectory(s.directory)

@@ -9,8 +9,8 @@ import (
 
 // pacer runs one background operation at a time, at the rate that its controller allows.
 type pacer struct {
-	// turn has capacity 1, and is full while an operation waits for its start time or runs.
-	turn   chan struct{}
+	// token has capacity 1, and is full while an operation waits for its start time or runs.
+	token  chan struct{}
 	origin time.Time
 	// suspensionCount counts the callers of SuspendPacing that have not resumed it.
 	suspensionCount atomic.Int32
@@ -20,16 +20,16 @@ type pacer struct {
 }
 
 func newPacer() *pacer {
-	return &pacer{turn: make(chan struct{}, 1), origin: time.Now(), controller: newRateController()}
+	return &pacer{token: make(chan struct{}, 1), origin: time.Now(), controller: newRateController()}
 }
 
-// acquireTurn waits until an operation of costBytes may start. On success the caller calls releaseTurn.
-func (p *pacer) acquireTurn(ctx context.Context, costBytes int) error {
+// acquireToken waits until an operation of costBytes may start. On success the caller calls releaseToken.
+func (p *pacer) acquireToken(ctx context.Context, costBytes int) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	select {
-	case p.turn <- struct{}{}:
+	case p.token <- struct{}{}:
 	case <-ctx.Done():
 		return ctx.Err()
 	}
@@ -43,18 +43,19 @@ func (p *pacer) acquireTurn(ctx context.Context, costBytes int) error {
 	case <-time.After(delay):
 		return nil
 	case <-ctx.Done():
-		p.releaseTurn()
+		p.releaseToken()
 		return ctx.Err()
 	}
 }
 
-// SuspendPacing lets chunks be written at the device's full rate, until resume is called. It is for a node that has no writes to protect.
+// SuspendPacing lets chunks be written at the device's full rate, until resume is called. It is for a node that has no
+// writes to protect.
 func (s *Store) SuspendPacing() (resume func()) {
 	s.pacer.suspensionCount.Add(1)
 	return func() { s.pacer.suspensionCount.Add(-1) }
 }
 
-func (p *pacer) releaseTurn() { <-p.turn }
+func (p *pacer) releaseToken() { <-p.token }
 
 func (p *pacer) observeLogSync(start time.Time, byteCount int) {
 	end := time.Now()

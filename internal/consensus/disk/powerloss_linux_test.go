@@ -37,7 +37,8 @@ func TestPowerLossKeepsAcknowledgedWrites(t *testing.T) {
 func TestPowerLossAfterProcessCrashKeepsWhatWasRecovered(t *testing.T) {
 	crashfs.RunIsolated(t, func() {
 		for _, backend := range backends {
-			first := startWorkload(t, backend, slices.Concat(setupSteps, mainSteps[:len(mainSteps)-1], []step{closeStep})...)
+			first := startWorkload(t, backend,
+				slices.Concat(setupSteps, mainSteps[:len(mainSteps)-1], []step{closeStep})...)
 			for _, point := range first.files.ListPoints(0) {
 				second := newWorkload(first.files.KillProcess(point), backend, first.listPossibleStates(point)...)
 				testsupport.RequireNoError(t, second.runSteps(openStep))
@@ -113,7 +114,8 @@ func replaceStep(w *workload) (isDurable bool, err error) {
 func TestPowerLossDuringReplacementKeepsCopyAndMark(t *testing.T) {
 	crashfs.RunIsolated(t, func() {
 		for _, backend := range backends {
-			original := startWorkload(t, backend, openStep, newAppendStep(1, 3, 1, true), newCheckpointStep(1), closeStep)
+			original := startWorkload(t, backend, openStep, newAppendStep(1, 3, 1, true), newCheckpointStep(1),
+				closeStep)
 			path, offset := findInLog(t, backend, original.files.GetPath(dataDirectoryName), 2, 1)
 			intact := readFile(t, path)
 			testsupport.RequireNoError(t, disk.WriteFile(path, flipBit(intact, offset)))
@@ -131,7 +133,8 @@ func TestPowerLossDuringReplacementKeepsCopyAndMark(t *testing.T) {
 				if err != nil || len(copies) != 1 {
 					return errors.Join(fmt.Errorf("copies = %q, expected one", copies), err)
 				}
-				writeError := os.WriteFile(filepath.Join(copies[0], backend.LogDirectory, filepath.Base(path)), intact, 0o600)
+				writeError := os.WriteFile(filepath.Join(copies[0], backend.LogDirectory, filepath.Base(path)), intact,
+					0o600)
 				repaired, err := readState(copies[0], backend)
 				return errors.Join(writeError, err, original.checkState(start, repaired))
 			})
@@ -150,7 +153,8 @@ func TestFailedSyncIsNeverTakenForSuccess(t *testing.T) {
 				testsupport.RequireNoError(t, w.runSteps(openStep))
 				syncCount := 0
 				w.files.SetSyncErrors(func(string) unix.Errno {
-					if syncCount++; syncCount == failingNumber {
+					syncCount++
+					if syncCount == failingNumber {
 						return unix.ENOSPC
 					}
 					return 0
@@ -166,13 +170,15 @@ func TestFailedSyncIsNeverTakenForSuccess(t *testing.T) {
 					}
 				}
 				w.files.SetSyncErrors(nil)
-				if hasFailed = syncCount >= failingNumber; hasFailed && err == nil {
+				hasFailed = syncCount >= failingNumber
+				if hasFailed && err == nil {
 					recoveredCount++
 				}
 				closeStore(t, w.store)
 			}
 			if recoveredCount == 0 {
-				t.Fatalf("%s: every failed sync was permanent, expected those of repeatable writes not to be", backend.Format)
+				t.Fatalf("%s: every failed sync was permanent, expected those of repeatable writes not to be",
+					backend.Format)
 			}
 		}
 	})

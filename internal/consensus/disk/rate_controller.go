@@ -52,7 +52,10 @@ type latencyTracker struct {
 }
 
 func newRateController() rateController {
-	return rateController{rate: initialRate, logSyncs: newLatencyTracker(logSyncTolerance), chunkWrites: newLatencyTracker(chunkWriteTolerance)}
+	return rateController{
+		rate: initialRate, logSyncs: newLatencyTracker(logSyncTolerance),
+		chunkWrites: newLatencyTracker(chunkWriteTolerance),
+	}
 }
 
 func newLatencyTracker(tolerance time.Duration) latencyTracker {
@@ -95,7 +98,8 @@ func (c *rateController) observeLogSync(now, latency time.Duration, byteCount in
 	c.adjustRate(now)
 }
 
-// observeChunkWrite matters most on a node that is being seeded: its own log is idle, but other processes' logs are not.
+// observeChunkWrite matters most on a node that is being seeded: its own log is idle, but other processes' logs are
+// not.
 func (c *rateController) observeChunkWrite(now, latency time.Duration, byteCount int) {
 	if byteCount > sampleSizeThresholdBytes {
 		scale := min(1, nominalChunkBytes/float64(byteCount))
@@ -112,7 +116,8 @@ func (c *rateController) adjustRate(now time.Duration) {
 	if c.limited || c.nextStart > now || c.rate < initialRate {
 		c.rate += rateIncrease
 	}
-	c.rate *= 1 - min(maxDecrease, max(logSyncGain*c.logSyncs.finishInterval(), chunkWriteGain*c.chunkWrites.finishInterval()))
+	c.rate *= 1 - min(maxDecrease,
+		max(logSyncGain*c.logSyncs.finishInterval(), chunkWriteGain*c.chunkWrites.finishInterval()))
 	c.rate = max(c.rate, minimumRate+float64(c.logBytes)/elapsed.Seconds())
 	c.intervalStart, c.limited, c.logBytes = now, false, 0
 }

@@ -25,7 +25,9 @@ type simulatedDevice struct {
 }
 
 // simulateDevice returns the sorted log sync latencies and the chunk writers after duration.
-func simulateDevice(device simulatedDevice, logCount, chunkWriterCount int, duration time.Duration) (latencies []time.Duration, chunkWriters []*simulatedWriter) {
+func simulateDevice(
+	device simulatedDevice, logCount, chunkWriterCount int, duration time.Duration,
+) (latencies []time.Duration, chunkWriters []*simulatedWriter) {
 	const processCount, logBytes = 10, 8 << 10
 	random := rand.New(rand.NewPCG(1, 2))
 	var writers []*simulatedWriter
@@ -35,7 +37,8 @@ func simulateDevice(device simulatedDevice, logCount, chunkWriterCount int, dura
 			writers = append(writers, &simulatedWriter{controller: controller, isLog: true})
 		}
 		if i >= processCount-chunkWriterCount {
-			chunkWriters = append(chunkWriters, &simulatedWriter{controller: controller, next: time.Duration(random.Int64N(int64(time.Second)))})
+			chunkWriters = append(chunkWriters,
+				&simulatedWriter{controller: controller, next: time.Duration(random.Int64N(int64(time.Second)))})
 		}
 	}
 	writers = append(writers, chunkWriters...)
@@ -72,21 +75,26 @@ func TestControllersShareSimulatedDevice(t *testing.T) {
 	const duration = 30 * time.Second
 	for _, bytesPerSecond := range []float64{125e6, 250e6, 1000e6} {
 		for _, load := range []struct{ logCount, chunkWriterCount int }{{5, 1}, {5, 5}, {10, 10}} {
-			t.Run(fmt.Sprintf("%.0fMBps/%d logs/%d chunk writers", bytesPerSecond/1e6, load.logCount, load.chunkWriterCount), func(t *testing.T) {
-				latencies, writers := simulateDevice(simulatedDevice{bytesPerSecond, 25 * time.Microsecond}, load.logCount, load.chunkWriterCount, duration)
+			t.Run(fmt.Sprintf("%.0fMBps/%d logs/%d chunk writers", bytesPerSecond/1e6, load.logCount,
+				load.chunkWriterCount), func(t *testing.T) {
+				latencies, writers := simulateDevice(simulatedDevice{bytesPerSecond, 25 * time.Microsecond},
+					load.logCount, load.chunkWriterCount, duration)
 				var counts []int
 				var totalBytes float64
 				for _, w := range writers {
-					counts, totalBytes = append(counts, w.chunkCount), totalBytes+float64(w.chunkCount*nominalChunkBytes)
+					counts, totalBytes = append(counts, w.chunkCount),
+						totalBytes+float64(w.chunkCount*nominalChunkBytes)
 				}
 				p99, share := latencies[len(latencies)*99/100], totalBytes/duration.Seconds()/bytesPerSecond
-				t.Logf("log p99 %v, max %v; chunks get %.0f%% of the device, in counts %v", p99, latencies[len(latencies)-1], 100*share, counts)
+				t.Logf("log p99 %v, max %v; chunks get %.0f%% of the device, in counts %v", p99,
+					latencies[len(latencies)-1], 100*share, counts)
 				chunkDuration := time.Duration(nominalChunkBytes / bytesPerSecond * float64(time.Second))
 				if limit := 10*time.Millisecond + 3*chunkDuration; p99 > limit {
 					t.Errorf("log sync p99 = %v, expected at most %v", p99, limit)
 				}
 				if share < 0.25 || slices.Max(counts) > 2*slices.Min(counts) {
-					t.Errorf("chunks get %.0f%% of the device in counts %v; expected at least 25%%, within a factor of 2", 100*share, counts)
+					t.Errorf("chunks get %.0f%% of the device in counts %v; "+
+						"expected at least 25%%, within a factor of 2", 100*share, counts)
 				}
 			})
 		}

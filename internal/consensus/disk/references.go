@@ -47,7 +47,8 @@ func (t *referenceTable) load(roots map[string]Root, stored []ChunkID) {
 			t.garbage = append(t.garbage, id)
 		}
 	}
-	// The ID salts a chunk's checksum, so a directory that was emptied or restored must not use the IDs of its lost contents again.
+	// The ID salts a chunk's checksum, so a directory that was emptied or restored must not use the IDs of its lost
+	// contents again.
 	t.lastID += deletionBatchSize * rand.N[ChunkID](maxSkippedBatchCount)
 }
 
@@ -85,7 +86,8 @@ func (t *referenceTable) adjustCounts(ids []ChunkID, delta chunkCounts) {
 		}
 		counts.rootCount += delta.rootCount
 		counts.referenceCount = max(0, counts.referenceCount+delta.referenceCount)
-		if t.counts[id] = counts; counts == (chunkCounts{}) {
+		t.counts[id] = counts
+		if counts == (chunkCounts{}) {
 			delete(t.counts, id)
 			delete(t.sizes, id)
 			t.garbage = append(t.garbage, id)

@@ -23,7 +23,9 @@ const (
 // and opens an empty store, to which it applies initialize. It writes nothing outside directory, which may be a
 // mount point or have a read-only parent. After a crash or an error, Open returns ErrCorrupt or the initialized store.
 // Of the earlier copies it keeps the largest.
-func ReplaceCorrupt(directory string, backend Backend, initialize func(*Store) error) (store *Store, copyPath string, err error) {
+func ReplaceCorrupt(
+	directory string, backend Backend, initialize func(*Store) error,
+) (store *Store, copyPath string, err error) {
 	partialPath := filepath.Join(directory, partialCopyName)
 	copyPath = filepath.Join(directory, copyPrefix+time.Now().UTC().Format("20060102T150405.000000"))
 	store, err = openStore(directory, backend, func(s *Store) error { return s.moveContents(partialPath) })
@@ -61,7 +63,8 @@ func (s *Store) moveContents(partialPath string) error {
 	if err := CreateDirectory(partialPath); err != nil {
 		return err
 	}
-	for _, name := range append([]string{s.backend.LogDirectory, primaryMarkerName, IdentitiesName}, s.backend.BlobNames...) {
+	for _, name := range append([]string{s.backend.LogDirectory, primaryMarkerName, IdentitiesName},
+		s.backend.BlobNames...) {
 		from, to := filepath.Join(s.directory, name), filepath.Join(partialPath, name)
 		_, err := os.Lstat(to)
 		if err == nil {

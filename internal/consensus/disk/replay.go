@@ -43,7 +43,8 @@ func checkTail(backend *Backend, data []byte, contents *segmentContents) error {
 			return err
 		}
 		if frameSize > 0 && record.SyncedSize > contents.size {
-			return NewCorruptError("the record at offset %d is invalid, but %d bytes had been synced", contents.size, record.SyncedSize)
+			return NewCorruptError("the record at offset %d is invalid, but %d bytes had been synced", contents.size,
+				record.SyncedSize)
 		}
 		offset += int64(max(frameSize, 1))
 	}
@@ -103,7 +104,9 @@ func (l *writeAheadLog) replaySegment(recovered *Log, sequence uint64, contents 
 		l.markSegmentsObsolete()
 	}
 	l.state, l.size = contents.header.State, contents.size
-	current := segment{sequence: sequence, identity: contents.header.Identity, identityRecordID: contents.header.IdentityRecordID}
+	current := segment{
+		sequence: sequence, identity: contents.header.Identity, identityRecordID: contents.header.IdentityRecordID,
+	}
 	for _, record := range contents.records {
 		if record.State != nil {
 			l.state = *record.State

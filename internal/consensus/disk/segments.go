@@ -104,7 +104,8 @@ func (l *writeAheadLog) startSegment(reset bool) error {
 		err = errors.Join(err, l.file.Close())
 	}
 	l.file = file
-	if l.failure = MarkPermanent(errors.Join(err, SyncDirectory(l.directory))); l.failure != nil {
+	l.failure = MarkPermanent(errors.Join(err, SyncDirectory(l.directory)))
+	if l.failure != nil {
 		return l.failure
 	}
 	if reset {

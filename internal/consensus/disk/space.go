@@ -84,7 +84,8 @@ func (s *Store) writeOrWait(write func() error) error {
 	}
 	s.space.waiterCount.Add(1)
 	defer s.space.waiterCount.Add(-1)
-	policy.logger.Error("the disk is full; the node resumes when there is space", "directory", s.directory, "error", err)
+	policy.logger.Error("the disk is full; the node resumes when there is space", "directory", s.directory, "error",
+		err)
 	for IsFullError(err) {
 		if ctx := s.space.policy.Load().ctx; !wakeup.Sleep(ctx, SpaceRetryInterval) {
 			return fmt.Errorf("%w while waiting for space: %w", ctx.Err(), err)
@@ -99,7 +100,8 @@ func (s *Store) writeOrWait(write func() error) error {
 
 // reclaimChunks deletes all unreferenced chunks without pacing. A failure only leaves the disk full.
 func (s *Store) reclaimChunks() {
-	for ids := s.references.takeGarbage(deletionBatchSize); len(ids) > 0; ids = s.references.takeGarbage(deletionBatchSize) {
+	for ids := s.references.takeGarbage(deletionBatchSize); len(ids) > 0; ids = s.references.takeGarbage(
+		deletionBatchSize) {
 		if s.deleteChunks(ids) != nil {
 			s.references.returnGarbage(ids)
 			break

@@ -21,7 +21,8 @@ func TestFullDiskFreesUnreferencedChunks(t *testing.T) {
 			testsupport.RequireNoError(t, w.runSteps(newCheckpointStep(1), closeStep))
 			w.files.SetFreeBytes(0)
 			// The entries take 4 MB of the 6 MB.
-			testsupport.RequireNoError(t, w.runSteps(openStep, newAppendStep(3, 5600, 2, true), newCheckpointStep(2), closeStep))
+			testsupport.RequireNoError(t,
+				w.runSteps(openStep, newAppendStep(3, 5600, 2, true), newCheckpointStep(2), closeStep))
 			point := w.files.GetPoint()
 			testsupport.RequireNoError(t, w.checkCrash(point, w.files.CutPower(point, crashfs.Loss{Seed: 1})))
 		}
@@ -38,7 +39,9 @@ func TestFullDiskRefusesChunksAndDelaysTheLog(t *testing.T) {
 			startBlockedAppend := func(first uint64) {
 				w.files.SetFreeBytes(0)
 				go func() { results <- w.runSteps(newAppendStep(first, first+2000, 2, true)) }()
-				testsupport.WaitUntil(t, testTimeout, "the append waits", func() bool { return w.store.IsFull() || len(results) > 0 })
+				testsupport.WaitUntil(t, testTimeout, "the append waits", func() bool {
+					return w.store.IsFull() || len(results) > 0
+				})
 				if len(results) > 0 {
 					t.Fatalf("the append returned %v on a full disk", <-results)
 				}
@@ -51,11 +54,13 @@ func TestFullDiskRefusesChunksAndDelaysTheLog(t *testing.T) {
 			startBlockedAppend(2004)
 			cancel()
 			requireError(t, <-results, context.Canceled)
-			if _, err := w.store.WriteChunk(t.Context(), newData(1, 1<<20)); !disk.IsFullError(err) || !w.store.IsFull() {
+			if _, err := w.store.WriteChunk(t.Context(), newData(1, 1<<20)); !disk.IsFullError(err) ||
+				!w.store.IsFull() {
 				t.Fatalf("error = %v and IsFull = %t, expected a refused chunk", err, w.store.IsFull())
 			}
 			point := w.files.GetPoint()
-			testsupport.RequireNoError(t, errors.Join(w.checkCrash(point, w.files.CutPower(point, crashfs.Loss{})), w.store.Close()))
+			testsupport.RequireNoError(t,
+				errors.Join(w.checkCrash(point, w.files.CutPower(point, crashfs.Loss{})), w.store.Close()))
 		}
 	})
 }

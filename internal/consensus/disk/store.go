@@ -1,5 +1,3 @@
-// Package disk is a node's durable storage: a Raft log, immutable chunks, and named
-// roots that refer to chunks. Packages diskv1 and diskv2 supply the byte formats.
 package disk
 
 import (
@@ -22,7 +20,8 @@ var (
 	ErrCorrupt = errors.New("data directory is corrupt")
 	// ErrUndecodable means that data has a valid checksum and still makes no sense. The cause is
 	// then a build, not the disk, and the peers' copies may be the same, so it is never discarded.
-	ErrUndecodable = errors.New("data directory is intact, but this build cannot interpret it; use the release that wrote it")
+	ErrUndecodable = errors.New(
+		"data directory is intact, but this build cannot interpret it; use the release that wrote it")
 	// ErrWrongVersion means that another version wrote the directory.
 	ErrWrongVersion = errors.New("data directory has an incompatible format")
 	// ErrNotDataDirectory means that the directory holds files but no format marker.
@@ -81,7 +80,7 @@ type Store struct {
 	markerMutex     sync.Mutex
 	requiredVersion atomic.Uint32
 
-	// chunkBuffer is owned by the holder of the pacer's turn.
+	// chunkBuffer is owned by the holder of the pacer's token.
 	chunkBuffer []byte
 
 	// rootWriteMutex serializes SaveRoot, so that references match the roots on disk.
@@ -105,7 +104,10 @@ func Open(directory string, backend Backend) (*Store, error) {
 
 // openStore calls prepare once it holds the lock, before it reads the contents.
 func openStore(directory string, backend Backend, prepare func(*Store) error) (*Store, error) {
-	s := &Store{backend: backend, directory: directory, pacer: newPacer(), references: newReferenceTable(), deletionDue: make(chan struct{}, maxDueDeletionCount)}
+	s := &Store{
+		backend: backend, directory: directory, pacer: newPacer(), references: newReferenceTable(),
+		deletionDue: make(chan struct{}, maxDueDeletionCount),
+	}
 	if err := s.recoverDirectory(prepare); err != nil {
 		_ = s.closeFiles() // err is the more useful error.
 		return nil, fmt.Errorf("open %s data directory %s: %w", backend.Format, directory, err)

@@ -77,7 +77,8 @@ func TestChunkLivesWhileRootOrReferenceNamesIt(t *testing.T) {
 	runForEachBackend(t, func(t *testing.T, backend disk.Backend) {
 		directory := t.TempDir()
 		store, blobs := openObservedStore(t, backend, directory)
-		rooted, retained, released := writeChunk(t, store, newData(1, 1<<20)), writeChunk(t, store, nil), writeChunk(t, store, []byte("x"))
+		rooted, retained, released := writeChunk(t, store, newData(1, 1<<20)), writeChunk(t, store, nil),
+			writeChunk(t, store, []byte("x"))
 		root := disk.Root{Data: []byte("data"), Chunks: []disk.ChunkID{rooted, rooted}}
 		testsupport.RequireNoError(t, store.SaveRoot("first", root))
 		testsupport.RequireNoError(t, store.SaveRoot("second", root))
@@ -110,7 +111,9 @@ func TestChunksOfAlignedAndUnalignedSizesSurviveReopening(t *testing.T) {
 	runForEachBackend(t, func(t *testing.T, backend disk.Backend) {
 		directory, headerSize := t.TempDir(), backend.Framing.GetHeaderSize()
 		store := openStore(t, backend, directory)
-		sizes := []int{0, 1, 1<<20 + 1, 4096 - headerSize, 4097 - headerSize, 32<<10 - headerSize, 32<<10 + 1, 1<<20 - headerSize}
+		sizes := []int{
+			0, 1, 1<<20 + 1, 4096 - headerSize, 4097 - headerSize, 32<<10 - headerSize, 32<<10 + 1, 1<<20 - headerSize,
+		}
 		var root disk.Root
 		for index, size := range sizes {
 			root.Chunks = append(root.Chunks, writeChunk(t, store, newData(uint64(index), size)))
@@ -200,8 +203,11 @@ func damageFile(t *testing.T, directory string, content []byte, damage func(file
 
 func TestDamagedChunksAndRootsAreCorruption(t *testing.T) {
 	damages := map[string]func(file *os.File, offset int64) error{
-		"overwritten": func(file *os.File, offset int64) error { _, err := file.WriteAt([]byte("damage"), offset); return err },
-		"truncated":   func(file *os.File, offset int64) error { return file.Truncate(offset) },
+		"overwritten": func(file *os.File, offset int64) error {
+			_, err := file.WriteAt([]byte("damage"), offset)
+			return err
+		},
+		"truncated": func(file *os.File, offset int64) error { return file.Truncate(offset) },
 		"page header overwritten": func(file *os.File, offset int64) error {
 			_, err := file.WriteAt(bytes.Repeat([]byte{0xee}, 64), offset&^4095)
 			return err
@@ -214,7 +220,8 @@ func TestDamagedChunksAndRootsAreCorruption(t *testing.T) {
 				directory := t.TempDir()
 				store := openStore(t, backend, directory)
 				id := writeChunk(t, store, chunkData)
-				testsupport.RequireNoError(t, store.SaveRoot("root", disk.Root{Data: rootData, Chunks: []disk.ChunkID{id}}))
+				testsupport.RequireNoError(t,
+					store.SaveRoot("root", disk.Root{Data: rootData, Chunks: []disk.ChunkID{id}}))
 				withDamagedRoot := copyDirectory(t, directory)
 				damageFile(t, withDamagedRoot, rootData, damage)
 				damageFile(t, directory, chunkData, damage)

@@ -146,7 +146,9 @@ func closeStep(w *workload) (bool, error) { return true, w.store.Close() }
 func newAppendStep(first, last, term uint64, sync bool) step {
 	return func(w *workload) (bool, error) {
 		entries := newEntries(first, last, term, 700)
-		kept := slices.DeleteFunc(slices.Clone(w.state.entries), func(entry *raftpb.Entry) bool { return entry.GetIndex() >= first })
+		kept := slices.DeleteFunc(slices.Clone(w.state.entries), func(entry *raftpb.Entry) bool {
+			return entry.GetIndex() >= first
+		})
 		w.state.term, w.state.entries = term, slices.Concat(kept, entries)
 		return sync, w.store.AppendLog(newHardState(term, 0), entries, sync)
 	}
@@ -190,7 +192,8 @@ var (
 		openStep, newAppendStep(3, 4, 2, true), closeStep, openStep,
 	}
 	mainSteps = []step{
-		newAppendStep(5, 6, 2, true), newCheckpointStep(4), truncateStep, newAppendStep(7, 7, 3, true), newCheckpointStep(6),
+		newAppendStep(5, 6, 2, true), newCheckpointStep(4), truncateStep, newAppendStep(7, 7, 3, true),
+		newCheckpointStep(6),
 		newAppendStep(8, 8, 3, false), resetStep, dropCheckpointStep, newAppendStep(1, 1, 4, true), raiseVersionStep,
 	}
 )

@@ -42,8 +42,8 @@ func (s *Scheduler[T]) RecordSession(groupName string, session SessionLoad) Grou
 	return s.getLoad(g)
 }
 
-// getCredit scales the requests of the group's busiest session by the factor that would bring the group to its capacity.
-// All sessions get that same credit if they use it, so none can starve. See journal/starved-sessions.md.
+// getCredit scales the requests of the group's busiest session by the factor that would bring the group to its
+// capacity. All sessions get that same credit if they use it, so none can starve. See journal/starved-sessions.md.
 func getCredit(previous int64, session SessionDemand, group GroupLoad, kind Kind, activeSessionCount int64) int64 {
 	// Requests that cross a slow link wait for no node.
 	backlog, capacity := group.Kinds[kind], groupCapacity*(1+group.LinkWindowCount)

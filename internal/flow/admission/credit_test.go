@@ -21,8 +21,8 @@ type creditSimulation struct {
 	sessions []*busySession
 	// quietCount sessions send nothing.
 	quietCount int64
-	// Each request takes one of turnsPerStep, and then runs until the next multiple of roundDuration.
-	turnsPerStep             Cost
+	// Each request takes one of tokensPerStep, and then runs until the next multiple of roundDuration.
+	tokensPerStep            Cost
 	roundDuration, roundTrip time.Duration
 }
 
@@ -62,7 +62,7 @@ func (c *creditSimulation) runFor(duration time.Duration) {
 		for _, deliver := range deliveries[elapsed] {
 			deliver()
 		}
-		scheduler.AddTurns(c.turnsPerStep - scheduler.GetTurnCount())
+		scheduler.AddTokens(c.tokensPerStep - scheduler.GetTokenCount())
 		for ticket := scheduler.TakeNext(getTime); ticket != nil; ticket = scheduler.TakeNext(getTime) {
 			running = append(running, ticket)
 		}
@@ -70,8 +70,10 @@ func (c *creditSimulation) runFor(duration time.Duration) {
 			for kind, class := range [KindCount]Class{Write, Read} {
 				rate := s.ratesPerSecond[kind]
 				pendingCount := rate*elapsed.Milliseconds()/1000 - s.finishedCounts[kind]
-				s.longestWaits[kind] = max(s.longestWaits[kind], time.Duration(pendingCount)*time.Second/time.Duration(max(rate, 1)))
-				for ; s.activeCounts[kind] < min(pendingCount, s.flow.GetCredit(class == Write)); s.activeCounts[kind]++ {
+				s.longestWaits[kind] = max(s.longestWaits[kind],
+					time.Duration(pendingCount)*time.Second/time.Duration(max(rate, 1)))
+				for ; s.activeCounts[kind] < min(pendingCount,
+					s.flow.GetCredit(class == Write)); s.activeCounts[kind]++ {
 					ticket := &Ticket[*busySession]{Value: s}
 					s.meter.BeginRequest(Kind(kind), getTime())
 					if scheduler.Add(ticket, "group", class, 1, getTime) {
@@ -89,7 +91,8 @@ func requireWaits(t *testing.T, sessions []*busySession, kind Kind, limit time.D
 	for _, s := range sessions {
 		longest = max(longest, s.longestWaits[kind])
 	}
-	if t.Logf("the longest wait is %v", longest); longest > limit {
+	t.Logf("the longest wait is %v", longest)
+	if longest > limit {
 		t.Errorf("requests of kind %d have waited %v, expected at most %v", kind, longest, limit)
 	}
 }
@@ -97,7 +100,9 @@ func requireWaits(t *testing.T, sessions []*busySession, kind Kind, limit time.D
 func TestBusySessionKeepsItsCreditAmongQuietOnes(t *testing.T) {
 	for _, roundTrip := range []time.Duration{time.Millisecond, 120 * time.Millisecond} {
 		for _, busyCount := range []int{1, 200} {
-			c := creditSimulation{quietCount: 200_000, turnsPerStep: 1000, roundDuration: 20 * time.Millisecond, roundTrip: roundTrip}
+			c := creditSimulation{
+				quietCount: 200_000, tokensPerStep: 1000, roundDuration: 20 * time.Millisecond, roundTrip: roundTrip,
+			}
 			busy := c.addSessions(busyCount, 200, 500)
 			c.runFor(4 * time.Second)
 			requireWaits(t, busy, WriteKind, time.Second)
@@ -107,7 +112,7 @@ func TestBusySessionKeepsItsCreditAmongQuietOnes(t *testing.T) {
 }
 
 func TestWritesKeepTheirCreditInAnOverloadOfReads(t *testing.T) {
-	c := creditSimulation{turnsPerStep: 18, roundDuration: 30 * time.Millisecond, roundTrip: time.Millisecond}
+	c := creditSimulation{tokensPerStep: 18, roundDuration: 30 * time.Millisecond, roundTrip: time.Millisecond}
 	c.addSessions(24, 200, 1300)
 	c.addSessions(1, 1000, 0)
 	c.runFor(20 * time.Second)
@@ -115,7 +120,7 @@ func TestWritesKeepTheirCreditInAnOverloadOfReads(t *testing.T) {
 }
 
 func TestNoSessionStarvesAtTheCapacity(t *testing.T) {
-	c := creditSimulation{turnsPerStep: 30, roundDuration: 20 * time.Millisecond, roundTrip: time.Millisecond}
+	c := creditSimulation{tokensPerStep: 30, roundDuration: 20 * time.Millisecond, roundTrip: time.Millisecond}
 	c.addSessions(20, 1000, 5000)
 	// These ask for less than an equal share.
 	writers, readers := c.addSessions(2, 500, 0), c.addSessions(2, 0, 200)

@@ -15,8 +15,8 @@ const (
 	// minSegmentCount makes a sample of the loss rate meaningful, and maxLossRate keeps the delay finite.
 	minSegmentCount = 1000
 	maxLossRate     = 0.5
-	// The host's loss rate counts up to responsiveLossFactor times that of the responsive connections, which is known only
-	// once they have recovered. Their counts fall by responsiveDecay with each sample.
+	// The host's loss rate counts up to responsiveLossFactor times that of the responsive connections, which is known
+	// only once they have recovered. Their counts fall by responsiveDecay with each sample.
 	responsiveLossFactor = 4
 	responsiveDecay      = 0.75
 
@@ -54,7 +54,8 @@ type Sample struct {
 	Interval time.Duration
 	// SentCount and RetransmittedCount are the host's totals of TCP segments.
 	SentCount, RetransmittedCount uint64
-	// ResponsiveSentCount and ResponsiveRetransmittedCount are the totals of this process's connections, each up to the last data that it received.
+	// ResponsiveSentCount and ResponsiveRetransmittedCount are the totals of this process's connections, each up to the
+	// last data that it received.
 	ResponsiveSentCount, ResponsiveRetransmittedCount uint64
 	// BusyTime and StolenTime are the totals of the host's processors.
 	BusyTime, StolenTime time.Duration
@@ -91,7 +92,8 @@ func NewMeter() *Meter {
 
 // RecordSample returns the load after sample, without ActiveSessionCount.
 func (m *Meter) RecordSample(sample Sample) NodeLoad {
-	if m.previous.At.IsZero() || sample.SentCount < m.segmentStart.SentCount || sample.RetransmittedCount < m.segmentStart.RetransmittedCount {
+	if m.previous.At.IsZero() || sample.SentCount < m.segmentStart.SentCount ||
+		sample.RetransmittedCount < m.segmentStart.RetransmittedCount {
 		m.previous, m.segmentStart, m.cpuStart = sample, sample, sample
 	}
 	lateness := sample.At.Sub(m.previous.At) - sample.Interval
@@ -102,13 +104,15 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 		lossRate := float64(sample.RetransmittedCount-m.segmentStart.RetransmittedCount) / float64(count)
 		// Retransmissions to a host that has failed are no congestion.
 		lossRate = min(lossRate, responsiveLossFactor*responsiveLossRate)
-		if lateness = max(lateness, getLossDelay(lossRate)); lossRate >= congestedLossRate {
+		lateness = max(lateness, getLossDelay(lossRate))
+		if lossRate >= congestedLossRate {
 			m.readDelay = maxReadDelay
 		}
 		m.segmentStart = sample
 	}
 	if busyTime := sample.BusyTime - m.cpuStart.BusyTime; busyTime >= minCPUTime {
-		m.stealDelay, m.cpuStart = time.Duration(float64(stealDelay)*float64(sample.StolenTime-m.cpuStart.StolenTime)/float64(busyTime)), sample
+		m.stealDelay, m.cpuStart = time.Duration(
+			float64(stealDelay)*float64(sample.StolenTime-m.cpuStart.StolenTime)/float64(busyTime)), sample
 	}
 	// Credits hold a queue near targetQueueDelay, which must count as slow. Stolen time delays each of a request's
 	// steps a little. That matters on a leader, which all requests pass, but it is no reason to load the other nodes.
@@ -116,7 +120,10 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 	m.delay.RecordSample(sample.At, delay)
 	m.slowness.RecordSample(sample.At, max(delay, m.stealDelay))
 	m.machineSlowness.RecordSample(sample.At, max(lateness, m.stealDelay))
-	load := NodeLoad{Delay: m.delay.Get(sample.At), Slowness: m.slowness.Get(sample.At), MachineSlowness: m.machineSlowness.Get(sample.At)}
+	load := NodeLoad{
+		Delay: m.delay.Get(sample.At), Slowness: m.slowness.Get(sample.At),
+		MachineSlowness: m.machineSlowness.Get(sample.At),
+	}
 	load.SharedDelay = min(load.Delay, 2*sample.SharedSlowness)
 	// The estimate outlasts its cause, so clients leave only while the samples are high too.
 	switch excess := min(delay, load.Delay) - 2*sample.SharedSlowness - delayStep; {
@@ -126,7 +133,8 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 		if m.leavingShare == 0 {
 			m.excessStartedAt = sample.At
 		}
-		m.leavingShare = min(m.leavingShare+leavingRate*min(float64(excess)/float64(maxExcess), 1)*sample.Interval.Seconds(), 1)
+		m.leavingShare = min(m.leavingShare+leavingRate*min(float64(excess)/float64(maxExcess),
+			1)*sample.Interval.Seconds(), 1)
 	default:
 		m.leavingShare = max(m.leavingShare-returningRate*sample.Interval.Seconds(), 0)
 	}
@@ -153,8 +161,10 @@ func (m *Meter) recordPause(sample Sample, lateness time.Duration) {
 }
 
 func (m *Meter) updateResponsiveLossRate(sample Sample) float64 {
-	m.recentSentCount = responsiveDecay*m.recentSentCount + float64(sample.ResponsiveSentCount-m.previous.ResponsiveSentCount)
-	m.recentRetransmittedCount = responsiveDecay*m.recentRetransmittedCount + float64(sample.ResponsiveRetransmittedCount-m.previous.ResponsiveRetransmittedCount)
+	m.recentSentCount = responsiveDecay*m.recentSentCount +
+		float64(sample.ResponsiveSentCount-m.previous.ResponsiveSentCount)
+	m.recentRetransmittedCount = responsiveDecay*m.recentRetransmittedCount +
+		float64(sample.ResponsiveRetransmittedCount-m.previous.ResponsiveRetransmittedCount)
 	// While requests are stalled, so few segments count that one spurious retransmission would look like congestion.
 	return m.recentRetransmittedCount / max(m.recentSentCount, minSegmentCount)
 }

@@ -23,15 +23,19 @@ type NodeLoad struct {
 	ActiveSessionCount int64
 	// Delay is how late its messages may be, for lack of CPU or through packet loss.
 	Delay time.Duration
-	// SharedDelay is the part of Delay that another node has too. Only that is a reason for a client to wait instead of trying another.
+	// SharedDelay is the part of Delay that another node has too. Only that is a reason for a client to wait instead of
+	// trying another.
 	SharedDelay time.Duration
-	// Slowness is what the nodes of a cluster compare. MachineSlowness is the part that also delays Raft, which does not wait for admission.
+	// Slowness is what the nodes of a cluster compare. MachineSlowness is the part that also delays Raft, which does
+	// not wait for admission.
 	Slowness, MachineSlowness time.Duration
-	// ReadDelay is the least time from a read's arrival to its reply. It is 0 unless the network has just been dropping packets.
+	// ReadDelay is the least time from a read's arrival to its reply. It is 0 unless the network has just been dropping
+	// packets.
 	ReadDelay time.Duration
 	// LeavingShare, from 0 to 1, is the share of the clients that should use another node.
 	LeavingShare float64
-	// WasPaused is true shortly after a pause of this process alone. A queue's delay is then no reason for a client to wait.
+	// WasPaused is true shortly after a pause of this process alone. A queue's delay is then no reason for a client to
+	// wait.
 	WasPaused bool
 }
 
@@ -49,8 +53,9 @@ func GetFlow(client kv.ClientID, previous kv.Flow, session SessionLoad, group Gr
 		delay = max(delay, group.QueueDelay)
 	}
 	flow := kv.Flow{
-		HeartbeatInterval: min(min(max(interval, kv.ActiveHeartbeatInterval), maxBaseInterval)+2*roundDelay(node.Delay), kv.MaxHeartbeatInterval),
-		Delay:             roundDelay(delay),
+		HeartbeatInterval: min(min(max(interval, kv.ActiveHeartbeatInterval), maxBaseInterval)+2*roundDelay(node.Delay),
+			kv.MaxHeartbeatInterval),
+		Delay: roundDelay(delay),
 		// The high bits of an ID order a move, so the low ones select the clients of all its steps alike.
 		ShouldLeave: float64(uint16(client)) < node.LeavingShare*(1<<16),
 	}

@@ -40,13 +40,16 @@ func TestQuietSessionGetsOneFlow(t *testing.T) {
 	expected := kv.Flow{Credit: minIdleCredit, HeartbeatInterval: maxBaseInterval}
 	flow := kv.Flow{Credit: kv.MaxCredit}
 	for groupCount := range int64(1000) {
-		demand, backlog := SessionDemand{groupCount % 2, groupCount % 2}, Backlog{RequestCount: groupCount, QueueDelay: time.Millisecond * time.Duration(groupCount%20)}
-		flow = GetFlow(1, flow, SessionLoad{demand, demand}, GroupLoad{Kinds: [KindCount]Backlog{backlog, backlog}}, node)
+		demand, backlog := SessionDemand{groupCount % 2, groupCount % 2},
+			Backlog{RequestCount: groupCount, QueueDelay: time.Millisecond * time.Duration(groupCount%20)}
+		flow = GetFlow(1, flow, SessionLoad{demand, demand}, GroupLoad{Kinds: [KindCount]Backlog{backlog, backlog}},
+			node)
 		if flow != expected {
 			t.Fatalf("with %d requests in the group, the flow is %+v, expected %+v", groupCount, flow, expected)
 		}
 	}
-	if flow = GetFlow(1, flow, SessionLoad{}, GroupLoad{}, NodeLoad{ActiveSessionCount: 800}); flow.HeartbeatInterval != kv.ActiveHeartbeatInterval {
+	flow = GetFlow(1, flow, SessionLoad{}, GroupLoad{}, NodeLoad{ActiveSessionCount: 800})
+	if flow.HeartbeatInterval != kv.ActiveHeartbeatInterval {
 		t.Errorf("a small node's flow is %+v", flow)
 	}
 }
@@ -98,7 +101,8 @@ func TestClientsLeaveOnlyANodeThatIsSlowerThanItsPeers(t *testing.T) {
 	if share := float64(leavingCount) / (1 << 16); share < 0.25 || share > 0.35 {
 		t.Errorf("%.2f of the clients should leave after 1 s of loss on one node, expected 0.3", share)
 	}
-	if later := f.runSamples(100, 0, 0); later.LeavingShare > load.LeavingShare || later.LeavingShare < 0.1 || roundDelay(later.Delay) != 0 {
+	if later := f.runSamples(100, 0, 0); later.LeavingShare > load.LeavingShare || later.LeavingShare < 0.1 ||
+		roundDelay(later.Delay) != 0 {
 		t.Errorf("10 s after the loss ended, the load is %+v", later)
 	}
 }
@@ -125,10 +129,14 @@ func TestStolenTimeMakesANodeSlowButMovesNoClient(t *testing.T) {
 }
 
 func TestOnlyADelayThatAnotherNodeSharesLengthensTimeouts(t *testing.T) {
-	for sharedSlowness, expected := range map[time.Duration]time.Duration{0: 0, 400 * time.Millisecond: 200 * time.Millisecond} {
+	for sharedSlowness, expected := range map[time.Duration]time.Duration{
+		0: 0, 400 * time.Millisecond: 200 * time.Millisecond,
+	} {
 		f := newMeterFixture()
 		f.sample.SharedSlowness = sharedSlowness
-		if flow := GetFlow(1, kv.Flow{}, SessionLoad{}, GroupLoad{}, f.runSamples(10, 300*time.Millisecond, 0)); flow.Delay != expected || flow.HeartbeatInterval <= kv.ActiveHeartbeatInterval {
+		if flow := GetFlow(1, kv.Flow{}, SessionLoad{}, GroupLoad{},
+			f.runSamples(10, 300*time.Millisecond, 0)); flow.Delay != expected ||
+			flow.HeartbeatInterval <= kv.ActiveHeartbeatInterval {
 			t.Errorf("with late timers and a shared slowness of %v, the flow is %+v", sharedSlowness, flow)
 		}
 	}
@@ -159,7 +167,9 @@ func TestNoClientLeavesTheFirstNodeToMeasureAnEvenOverload(t *testing.T) {
 	f := newMeterFixture()
 	f.runSamples(10, 0, 0)
 	f.sample.QueueDelay = 3 * targetQueueDelay
-	for _, sharedSlowness := range []time.Duration{0, 0, 50 * time.Millisecond, 150 * time.Millisecond, 350 * time.Millisecond} {
+	for _, sharedSlowness := range []time.Duration{
+		0, 0, 50 * time.Millisecond, 150 * time.Millisecond, 350 * time.Millisecond,
+	} {
 		f.sample.SharedSlowness = sharedSlowness
 		if load := f.runSamples(1, 0, 0); load.LeavingShare != 0 {
 			t.Fatalf("at a shared slowness of %v, the load is %+v", sharedSlowness, load)

@@ -13,6 +13,7 @@ func ReadSample(interval time.Duration) Sample {
 	host, _ := hoststat.ReadCounters()
 	return Sample{
 		At: now, Interval: interval, SentCount: host.SentCount, RetransmittedCount: host.RetransmittedCount,
-		BusyTime: time.Duration(host.BusySeconds * float64(time.Second)), StolenTime: time.Duration(host.StolenSeconds * float64(time.Second)),
+		BusyTime:   time.Duration(host.BusySeconds * float64(time.Second)),
+		StolenTime: time.Duration(host.StolenSeconds * float64(time.Second)),
 	}
 }

@@ -19,19 +19,19 @@ const (
 	RetryDelay = time.Second
 )
 
-// Queue makes requests wait for their turn. Requests start only while Run is running.
+// Queue makes requests wait for their token. Requests start only while Run is running.
 type Queue struct {
 	processorCount int
-	// turnsNeeded wakes Run once half of the turns are used.
-	turnsNeeded chan struct{}
+	// tokensNeeded wakes Run once half of the tokens are used.
+	tokensNeeded chan struct{}
 	// stopped is closed when Run has returned.
 	stopped chan struct{}
 
 	mutex     sync.Mutex
 	scheduler Scheduler[chan bool]
 	fairDelay time.Duration
-	// turnFactor is the result of GetTurnFactor.
-	turnFactor int
+	// tokenFactor is the result of GetTokenFactor.
+	tokenFactor int
 }
 
 // Permit is the right of one request to run. Its Value tells a waiting request whether it was admitted.
@@ -40,17 +40,22 @@ type Permit = Ticket[chan bool]
 // NewQueue returns an empty Queue.
 func NewQueue() *Queue {
 	q := &Queue{
-		processorCount: runtime.GOMAXPROCS(0), turnFactor: 1,
-		turnsNeeded: make(chan struct{}, 1), stopped: make(chan struct{}),
+		processorCount: runtime.GOMAXPROCS(0), tokenFactor: 1,
+		tokensNeeded: make(chan struct{}, 1), stopped: make(chan struct{}),
 	}
-	q.scheduler.RefillTurns(q.processorCount)
+	q.scheduler.RefillTokens(q.processorCount)
 	return q
 }
 
-// Acquire waits for the turn of a request of size bytes. It returns ctx's error, or kv.CodeOverloaded
+// Acquire waits for the token of a request of size bytes. It returns ctx's error, or kv.CodeOverloaded
 // if the request was shed, as it is if its deadline passes in the queue. Otherwise the caller must call Release.
 func (q *Queue) Acquire(ctx context.Context, group string, class Class, size int) (*Permit, error) {
-	permit := new(Permit)
+	return q.AcquireBatch(ctx, group, class, 1, size)
+}
+
+// AcquireBatch is Acquire for requestCount requests of size bytes in all, which start and end together.
+func (q *Queue) AcquireBatch(ctx context.Context, group string, class Class, requestCount, size int) (*Permit, error) {
+	permit := &Permit{ExtraCount: int64(requestCount - 1)}
 	q.mutex.Lock()
 	if q.scheduler.Add(permit, group, class, 1+GetCost(size), time.Now) {
 		q.unlockAndStart()
@@ -65,7 +70,8 @@ func (q *Queue) Acquire(ctx context.Context, group string, class Class, size int
 	case <-ctx.Done():
 		q.mutex.Lock()
 		wasWaiting := permit.IsWaiting()
-		if isExpired = wasWaiting && class < ForwardedWrite && errors.Is(ctx.Err(), context.DeadlineExceeded); isExpired {
+		isExpired = wasWaiting && class < ForwardedWrite && errors.Is(ctx.Err(), context.DeadlineExceeded)
+		if isExpired {
 			q.scheduler.Shed(permit)
 		} else if wasWaiting {
 			q.scheduler.Remove(permit)
@@ -80,14 +86,15 @@ func (q *Queue) Acquire(ctx context.Context, group string, class Class, size int
 	case err != nil && !isExpired:
 		return nil, err
 	case !isAdmitted:
-		shed := kv.NewError(kv.CodeOverloaded, "the node is overloaded: a request of group %q waited %v for its turn", group, time.Since(permit.queuedAt).Round(time.Millisecond))
+		shed := kv.NewError(kv.CodeOverloaded, "the node is overloaded: a request of group %q waited %v for admission",
+			group, time.Since(permit.queuedAt).Round(time.Millisecond))
 		shed.RetryAfter = RetryDelay
 		return nil, shed
 	}
 	return permit, nil
 }
 
-// Release ends a request, and waits for the turn of its reply of replySize bytes.
+// Release ends a request, and waits for the token of its reply of replySize bytes.
 func (q *Queue) Release(permit *Permit, replySize int) {
 	q.mutex.Lock()
 	q.scheduler.Finish(permit, GetCost(replySize))
@@ -110,24 +117,24 @@ func (q *Queue) Release(permit *Permit, replySize int) {
 	q.unlockAndStart()
 }
 
-// unlockAndStart follows each use of the scheduler that may free or take a turn or a slot.
+// unlockAndStart follows each use of the scheduler that may free or take a token or a slot.
 // It releases q.mutex before it wakes the requests, because a wake can cost a system call.
 func (q *Queue) unlockAndStart() {
 	started := make([]chan bool, 0, 16)
 	for next := q.scheduler.TakeNext(time.Now); next != nil; next = q.scheduler.TakeNext(time.Now) {
 		started = append(started, next.Value)
 	}
-	needsTurns := q.scheduler.NeedsTurns(q.processorCount * q.turnFactor)
+	needsTokens := q.scheduler.NeedsTokens(q.processorCount * q.tokenFactor)
 	q.mutex.Unlock()
 	for _, admitted := range started {
 		admitted <- true
 	}
-	if needsTurns {
-		wakeup.SendSignal(q.turnsNeeded)
+	if needsTokens {
+		wakeup.SendSignal(q.tokensNeeded)
 	}
 }
 
-// Run hands out turns and sheds requests until ctx ends.
+// Run hands out tokens and sheds requests until ctx ends.
 func (q *Queue) Run(ctx context.Context) {
 	defer close(q.stopped)
 	sweeps := time.NewTicker(SweepInterval)
@@ -139,17 +146,18 @@ func (q *Queue) Run(ctx context.Context) {
 			return
 		case <-sweeps.C:
 			q.sweep()
-		case <-q.turnsNeeded:
+		case <-q.tokensNeeded:
 			startedAt := time.Now()
 			for yieldCount := 0; ; yieldCount++ {
-				if metrics.Read(runnable); !MustYield(q.processorCount, int(runnable[0].Value.Uint64()), yieldCount) {
+				metrics.Read(runnable)
+				if !MustYield(q.processorCount, int(runnable[0].Value.Uint64()), yieldCount, time.Since(startedAt)) {
 					break
 				}
 				runtime.Gosched()
 			}
 			q.mutex.Lock()
-			q.turnFactor = GetTurnFactor(q.turnFactor, time.Since(startedAt), q.scheduler.HasBacklog())
-			q.scheduler.RefillTurns(q.processorCount * q.turnFactor)
+			q.tokenFactor = GetTokenFactor(q.tokenFactor, time.Since(startedAt), q.scheduler.HasBacklog())
+			q.scheduler.RefillTokens(q.processorCount * q.tokenFactor)
 			q.unlockAndStart()
 		}
 	}
@@ -163,7 +171,7 @@ func (q *Queue) sweep() {
 		permit.Value <- false
 	}
 	// The process may be slower at its next backlog.
-	q.turnFactor = max(q.turnFactor/2, 1)
+	q.tokenFactor = max(q.tokenFactor/2, 1)
 	q.unlockAndStart()
 }
 

@@ -11,12 +11,13 @@ import (
 
 // slotCounts bounds the total Cost of the running requests of each class.
 var slotCounts = [classCount]Cost{
-	Write: 2048, Read: 4096, MonotonicRead: 4096, ForwardedWrite: 2048, ForwardedRead: 4096,
+	Write: 2048, Read: 4096, MonotonicRead: 4096, DeferredRead: 4096, ForwardedWrite: 2048, ForwardedRead: 4096,
 	writeReply: math.MaxInt64, readReply: math.MaxInt64,
 }
 
-// What a flow has running waits in queues that all groups share: Raft's, the mirror's and the relay's. So a flow may hold
-// only an equal part of half of its class's slots, or 1/minSlotDivisor of them, unless it finishes more in windowSweepCount sweeps.
+// What a flow has running waits in queues that all groups share: Raft's, the mirror's and the relay's. So a flow may
+// hold only an equal part of half of its class's slots, or 1/minSlotDivisor of them, unless it finishes more in
+// windowSweepCount sweeps.
 const (
 	minSlotDivisor   = 16
 	windowSweepCount = 2
@@ -25,9 +26,12 @@ const (
 )
 
 // classWeights multiplies the cost that a group is charged. Every node of both clusters applies a write.
-var classWeights = [classCount]Cost{Write: 4, Read: 1, MonotonicRead: 1, ForwardedWrite: 4, ForwardedRead: 1}
+var classWeights = [classCount]Cost{
+	Write: 4, Read: 1, MonotonicRead: 1, DeferredRead: 1, ForwardedWrite: 4, ForwardedRead: 1,
+}
 
-// MaxQueueDelay is the wait after which a request is shed. A forwarded one never is: its sender's slots bound their number.
+// MaxQueueDelay is the wait after which a request is shed. A forwarded one never is: its sender's slots bound their
+// number.
 const MaxQueueDelay = 15 * time.Second
 
 // maxIdleGroupCount bounds the groups that are kept only for their ShedCount.
@@ -44,10 +48,12 @@ func GetCost(size int) Cost { return Cost(size / costBytes) }
 
 // Ticket is one request, from Scheduler.Add until Scheduler.Finish or Scheduler.Remove.
 type Ticket[T any] struct {
-	Value    T
-	flow     *flow[T]
-	cost     Cost
-	queuedAt time.Time
+	Value T
+	// ExtraCount is the number of further requests that share the ticket, as a batch. It must be set before Add.
+	ExtraCount int64
+	flow       *flow[T]
+	cost       Cost
+	queuedAt   time.Time
 	// element is nil unless the ticket is waiting.
 	element *list.Element
 }
@@ -55,12 +61,16 @@ type Ticket[T any] struct {
 // IsWaiting reports whether t is still queued.
 func (t *Ticket[T]) IsWaiting() bool { return t.element != nil }
 
+func (t *Ticket[T]) countRequests() int64 { return 1 + t.ExtraCount }
+
 // flow is the requests of one class of one group.
 type flow[T any] struct {
 	group   *group[T]
 	class   Class
 	waiting list.List
-	service service
+	// waitingCount counts the requests of those tickets.
+	waitingCount int64
+	service      service
 	// runningCost is that of the started tickets. finishedCost is that of the tickets that
 	// have finished since the last Sweep, and previousCost that of the interval before.
 	runningCost, finishedCost, previousCost Cost
@@ -113,15 +123,16 @@ func (l GroupLoad) CountRequests() int64 {
 	return l.Kinds[WriteKind].RequestCount + l.Kinds[ReadKind].RequestCount
 }
 
-// Scheduler shares turns and slots equally among groups, and prefers writes within a group. A turn is the permission to start
-// one unit of cost, and stands for CPU time; a slot is held until the request finishes. The zero value is ready to use.
+// Scheduler shares tokens and slots equally among groups, and prefers writes within a group. A token is the permission
+// to start one unit of cost, and stands for CPU time; a slot is held until the request finishes. The zero value is
+// ready to use.
 type Scheduler[T any] struct {
 	groups map[string]*group[T]
 	// backlogs holds the flows that have a waiting ticket and may hold another slot.
-	backlogs  [classCount]flowHeap[T]
-	usedSlots [classCount]Cost
-	clock     fairClock
-	turnCount Cost
+	backlogs   [classCount]flowHeap[T]
+	usedSlots  [classCount]Cost
+	clock      fairClock
+	tokenCount Cost
 	// usedGroupCount counts the groups that the last Sweep found in use.
 	usedGroupCount Cost
 	// linkWindowCount is GroupLoad.LinkWindowCount.
@@ -136,23 +147,26 @@ func (s *Scheduler[T]) SetLinkRoundTrip(roundTrip time.Duration) {
 	s.linkWindowCount = Cost(min(roundTrip, maxLinkRoundTrip) / (windowSweepCount * SweepInterval))
 }
 
-// getLimits returns the slots of class, and the sweeps of its window. The window spans two round trips, so that it can double in one.
+// getLimits returns the slots of class, and the sweeps of its window. The window spans two round trips, so that it can
+// double in one.
 func (s *Scheduler[T]) getLimits(class Class) (slotCount, sweepCount Cost) {
-	if class != Read {
+	if class != Read && class != DeferredRead {
 		return slotCounts[class], windowSweepCount
 	}
 	return slotCounts[class] * (1 + s.linkWindowCount), windowSweepCount * (1 + 2*s.linkWindowCount)
 }
 
-// AddTurns lets requests of that total cost start.
-func (s *Scheduler[T]) AddTurns(count Cost) { s.turnCount += count }
+// AddTokens lets requests of that total cost start.
+func (s *Scheduler[T]) AddTokens(count Cost) { s.tokenCount += count }
 
-// GetTurnCount returns the unused turns. It is negative after a large request.
-func (s *Scheduler[T]) GetTurnCount() Cost { return s.turnCount }
+// GetTokenCount returns the unused tokens. It is negative after a large request.
+func (s *Scheduler[T]) GetTokenCount() Cost { return s.tokenCount }
 
 // Add starts ticket if it can, and otherwise queues it. The caller calls TakeNext until
-// it returns nil after each AddTurns, Finish and Sweep, so no waiting ticket can start instead.
-func (s *Scheduler[T]) Add(ticket *Ticket[T], groupName string, class Class, cost Cost, getTime func() time.Time) (isStarted bool) {
+// it returns nil after each AddTokens, Finish and Sweep, so no waiting ticket can start instead.
+func (s *Scheduler[T]) Add(
+	ticket *Ticket[T], groupName string, class Class, cost Cost, getTime func() time.Time,
+) (isStarted bool) {
 	return s.addTicket(ticket, s.getGroup(groupName), class, cost, getTime)
 }
 
@@ -161,12 +175,14 @@ func (s *Scheduler[T]) AddReply(ticket *Ticket[T], getTime func() time.Time) (is
 	return s.addTicket(ticket, ticket.flow.group, replyClasses[ticket.flow.class.getKind()], 1, getTime)
 }
 
-func (s *Scheduler[T]) addTicket(ticket *Ticket[T], g *group[T], class Class, cost Cost, getTime func() time.Time) (isStarted bool) {
+func (s *Scheduler[T]) addTicket(
+	ticket *Ticket[T], g *group[T], class Class, cost Cost, getTime func() time.Time,
+) (isStarted bool) {
 	f := &g.flows[class]
-	ticket.flow, ticket.cost = f, cost
-	f.getBacklog().RequestCount++
+	ticket.flow, ticket.cost = f, cost+Cost(ticket.ExtraCount)
+	f.getBacklog().RequestCount += ticket.countRequests()
 	g.isUsed = true
-	if s.turnCount > 0 && s.hasSlot(class) && f.waiting.Len() == 0 && s.hasRoom(f) {
+	if s.tokenCount > 0 && s.hasSlot(class) && f.waiting.Len() == 0 && s.hasRoom(f) {
 		// Nobody has waited for the group's earlier requests, so they do not count.
 		if !g.hasWaiters() {
 			g.service, g.kinds[class.getKind()].service, f.service = 0, 0, 0
@@ -175,8 +191,9 @@ func (s *Scheduler[T]) addTicket(ticket *Ticket[T], g *group[T], class Class, co
 		return true
 	}
 	ticket.queuedAt, ticket.element = getTime(), f.waiting.PushBack(ticket)
+	f.waitingCount += ticket.countRequests()
 	s.updateBacklog(f)
-	return f.waiting.Len() == 1 && s.hasTurn(f) && s.findNext() == f && s.TakeNext(getTime) != nil
+	return f.waiting.Len() == 1 && s.hasToken(f) && s.findNext() == f && s.TakeNext(getTime) != nil
 }
 
 func (s *Scheduler[T]) getGroup(name string) *group[T] {
@@ -208,11 +225,13 @@ func (s *Scheduler[T]) hasSlot(class Class) bool {
 	return s.usedSlots[class] < slotCount
 }
 
-// hasTurn allows the writeOverdraft only to a group that has more reads. An overload of writes must wait here, where it lowers the credit.
-func (s *Scheduler[T]) hasTurn(f *flow[T]) bool {
+// hasToken allows the writeOverdraft only to a group that has more reads. An overload of writes must wait here, where
+// it lowers the credit.
+func (s *Scheduler[T]) hasToken(f *flow[T]) bool {
 	kinds := &f.group.Kinds
-	return s.turnCount > 0 ||
-		f.class.getKind() == WriteKind && s.turnCount > -writeOverdraft && kinds[ReadKind].RequestCount > kinds[WriteKind].RequestCount
+	return s.tokenCount > 0 ||
+		f.class.getKind() == WriteKind && s.tokenCount > -writeOverdraft &&
+			kinds[ReadKind].RequestCount > kinds[WriteKind].RequestCount
 }
 
 func (s *Scheduler[T]) hasRoom(f *flow[T]) bool {
@@ -241,12 +260,12 @@ func (s *Scheduler[T]) startTicket(ticket *Ticket[T]) {
 }
 
 func (s *Scheduler[T]) chargeFlow(f *flow[T], cost Cost) {
-	s.turnCount -= cost
+	s.tokenCount -= cost
 	g := f.group
 	s.clock.chargeService(&g.service, cost*classWeights[f.class])
 	kind := &g.kinds[f.class.getKind()]
 	g.kindClock.chargeService(&kind.service, cost*kindWeights[f.class.getKind()])
-	kind.flowClock.chargeService(&f.service, cost)
+	kind.flowClock.chargeService(&f.service, cost*f.class.getFlowWeight())
 	for class := range g.flows {
 		if other := &g.flows[class]; other == f || other.isBacklogged {
 			s.updateBacklog(other)
@@ -267,7 +286,7 @@ func (s *Scheduler[T]) findNext() (next *flow[T]) {
 // TakeNext starts and returns the oldest ticket of the flow that is next, or nil if none can start.
 func (s *Scheduler[T]) TakeNext(getTime func() time.Time) *Ticket[T] {
 	next := s.findNext()
-	if next == nil || !s.hasTurn(next) {
+	if next == nil || !s.hasToken(next) {
 		return nil
 	}
 	s.clock.advance(next.group.service)
@@ -288,7 +307,7 @@ func (s *Scheduler[T]) TakeNext(getTime func() time.Time) *Ticket[T] {
 func (f *flow[T]) isBefore(other *flow[T]) bool {
 	switch kind, otherKind := f.class.getKind(), other.class.getKind(); {
 	case f.group != other.group:
-		return f.group.service < other.group.service
+		return f.group.service-kindLeads[kind] < other.group.service-kindLeads[otherKind]
 	case kind != otherKind:
 		service, otherService := f.group.kinds[kind].service, f.group.kinds[otherKind].service
 		return service < otherService || service == otherService && kind == WriteKind
@@ -305,31 +324,32 @@ func (f *flow[T]) getOldest() *Ticket[T] { return f.waiting.Front().Value.(*Tick
 func (s *Scheduler[T]) unlinkTicket(ticket *Ticket[T]) {
 	f := ticket.flow
 	f.waiting.Remove(ticket.element)
+	f.waitingCount -= ticket.countRequests()
 	ticket.element = nil
 	s.updateBacklog(f)
 }
 
 // Finish frees the slots of a started ticket, and charges its flow for the work that was not known at the start.
 func (s *Scheduler[T]) Finish(ticket *Ticket[T], extraCost Cost) {
-	ticket.flow.getBacklog().RequestCount--
+	ticket.flow.getBacklog().RequestCount -= ticket.countRequests()
 	s.usedSlots[ticket.flow.class] -= ticket.cost
 	ticket.flow.runningCost -= ticket.cost
 	ticket.flow.finishedCost += ticket.cost
 	if class := ticket.flow.class; !class.isReply() {
-		ticket.flow.group.kinds[class.getKind()].demand.finishedCount++
+		ticket.flow.group.kinds[class.getKind()].demand.finishedCount += ticket.countRequests()
 	}
 	s.chargeFlow(ticket.flow, extraCost)
 }
 
 // Remove drops a waiting ticket.
 func (s *Scheduler[T]) Remove(ticket *Ticket[T]) {
-	ticket.flow.getBacklog().RequestCount--
+	ticket.flow.getBacklog().RequestCount -= ticket.countRequests()
 	s.unlinkTicket(ticket)
 }
 
 // Shed drops and counts a waiting ticket.
 func (s *Scheduler[T]) Shed(ticket *Ticket[T]) {
-	ticket.flow.group.ShedCount++
+	ticket.flow.group.ShedCount += ticket.countRequests()
 	s.Remove(ticket)
 }
 
@@ -347,13 +367,14 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 			for f.admittedDelay = 0; f.waiting.Len() > 0; {
 				ticket := f.getOldest()
 				delay := now.Sub(ticket.queuedAt)
-				if flowDelay = max(flowDelay, delay); delay < MaxQueueDelay || f.class >= ForwardedWrite {
+				flowDelay = max(flowDelay, delay)
+				if delay < MaxQueueDelay || f.class >= ForwardedWrite {
 					break
 				}
 				s.Shed(ticket)
 				shed = append(shed, ticket)
 			}
-			waitingCounts[f.class.getKind()] += int64(f.waiting.Len())
+			waitingCounts[f.class.getKind()] += f.waitingCount
 			backlog := f.getBacklog()
 			g.QueueDelay, backlog.QueueDelay = max(g.QueueDelay, flowDelay), max(backlog.QueueDelay, flowDelay)
 			if !isWaitingForCommits {
@@ -365,7 +386,8 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 		}
 		switch {
 		case g.isUsed || g.CountRequests() > 0:
-			if s.usedGroupCount++; s.usedGroupCount == 1 || g.QueueDelay < fairDelay {
+			s.usedGroupCount++
+			if s.usedGroupCount == 1 || g.QueueDelay < fairDelay {
 				fairDelay = g.QueueDelay
 			}
 			if s.usedGroupCount == 1 || localDelay < s.localDelay {
@@ -386,12 +408,15 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 	return shed, fairDelay
 }
 
-// isWaitingForCommits reports whether f holds writes that lack a slot. The writes that hold the slots are in queues that all nodes share.
+// isWaitingForCommits reports whether f holds writes that lack a slot. The writes that hold the slots are in queues
+// that all nodes share.
 func (s *Scheduler[T]) isWaitingForCommits(f *flow[T]) bool {
-	return (f.class == Write || f.class == ForwardedWrite) && f.waiting.Len() > 0 && (!f.isBacklogged || s.usedSlots[f.class] >= slotCounts[f.class])
+	return (f.class == Write || f.class == ForwardedWrite) && f.waiting.Len() > 0 &&
+		(!f.isBacklogged || s.usedSlots[f.class] >= slotCounts[f.class])
 }
 
-// GetLocalDelay returns the fairDelay of the last Sweep without the waits for commits, which would be as long on another node.
+// GetLocalDelay returns the fairDelay of the last Sweep without the waits for commits, which would be as long on
+// another node.
 func (s *Scheduler[T]) GetLocalDelay() time.Duration { return s.localDelay }
 
 // GetLoad returns the load of one group.

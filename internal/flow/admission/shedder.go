@@ -17,8 +17,14 @@ func (s *Shedder) RecordLoad(load NodeLoad, medianSlowness, interval time.Durati
 		s.slowFor = 0
 		return false, 0
 	}
-	if s.slowFor += interval; s.slowFor < sharedSlownessLag {
+	s.slowFor += interval
+	if s.slowFor < sharedSlownessLag {
 		return true, 0
 	}
-	return true, leavingRate * min(float64(excess)/float64(maxExcess), 1) * interval.Seconds()
+	// Beyond maxExcess its packets are queued or lost, so a later request may not arrive. The other gateways have the
+	// capacity for its failure.
+	if excess >= maxExcess {
+		return true, 1
+	}
+	return true, leavingRate * float64(excess) / float64(maxExcess) * interval.Seconds()
 }

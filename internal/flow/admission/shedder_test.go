@@ -18,13 +18,15 @@ func TestShedderAsksOnlyWhileItsGatewayIsSlowerThanMost(t *testing.T) {
 		{"the median has yet to show an overload", 400 * ms, 900 * ms, 10 * ms, true, 0, 0},
 		{"all are overloaded", 5000 * ms, 900 * ms, 300 * ms, false, 0, 0},
 		{"slightly slower", 2400 * ms, 220 * ms, 10 * ms, true, 0.19, 0.21},
-		{"much slower", 1000 * ms, 5000 * ms, 10 * ms, true, 0.39, 0.41},
+		{"slower", 1000 * ms, 510 * ms, 10 * ms, true, 0.38, 0.40},
+		{"much slower", SweepInterval, 520 * ms, 10 * ms, true, 1, 1},
 		{"recovered", 100 * ms, 20 * ms, 10 * ms, false, 0, 0},
 	} {
 		total := 0.0
 		for range step.duration / SweepInterval {
 			isSlow, share := shedder.RecordLoad(NodeLoad{Slowness: step.slowness}, step.median, SweepInterval)
-			if total += share; isSlow != step.isSlow {
+			total += share
+			if isSlow != step.isSlow {
 				t.Fatalf("%s: isSlow is %v", step.name, isSlow)
 			}
 		}

@@ -37,7 +37,9 @@ func (k Kind) String() string { return [...]string{"requests", "replies", "updat
 type Limits [kindCount]int64
 
 // DefaultLimits leaves room for other connections beside the largest reply and the largest revision.
-var DefaultLimits = Limits{Requests: 512 << 20, Replies: kv.MaxReadReplyBytes * 3 / 2, Updates: kv.MaxWatchRevisionBytes * 3 / 2}
+var DefaultLimits = Limits{
+	Requests: 512 << 20, Replies: kv.MaxReadReplyBytes * 3 / 2, Updates: kv.MaxWatchRevisionBytes * 3 / 2,
+}
 
 // An allowance is what each account may hold outside the pools. Only nodes and
 // bridges forward, each over one connection that has hundreds of calls in flight.
@@ -169,7 +171,8 @@ func (b *Budget) findNextWaiter(kind Kind) (next *waiter) {
 	for a := range b.waiting[kind] {
 		first := a.waiters[kind].Front().Value.(*waiter)
 		total := a.pooled[kind] + first.size
-		if b.isWithinShare(a, kind) && (next == nil || total < nextTotal || total == nextTotal && first.ticket < next.ticket) {
+		if b.isWithinShare(a, kind) &&
+			(next == nil || total < nextTotal || total == nextTotal && first.ticket < next.ticket) {
 			next, nextTotal = first, total
 		}
 	}
@@ -187,7 +190,8 @@ func (b *Budget) grantWaiters(kind Kind) {
 
 func (b *Budget) removeWaiter(w *waiter) {
 	waiters := &w.account.waiters[w.kind]
-	if waiters.Remove(w.element); waiters.Len() == 0 {
+	waiters.Remove(w.element)
+	if waiters.Len() == 0 {
 		delete(b.waiting[w.kind], w.account)
 	}
 	w.element = nil

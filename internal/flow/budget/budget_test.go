@@ -48,7 +48,9 @@ func TestSmallestReservationGoesFirst(t *testing.T) {
 	first, second := openAccount(b), openAccount(b)
 	first.Charge(Replies, 120*mib)
 	second.Charge(Replies, 120*mib)
-	waiters := []*waiter{startWait(openAccount(b), 100*mib), startWait(openAccount(b), 100*mib), startWait(openAccount(b), 2*mib)}
+	waiters := []*waiter{
+		startWait(openAccount(b), 100*mib), startWait(openAccount(b), 100*mib), startWait(openAccount(b), 2*mib),
+	}
 	requireGrants(t, waiters, false, false, false)
 	first.Close()
 	requireGrants(t, waiters, true, false, true)
@@ -78,7 +80,8 @@ func TestHeavyAccountsLeaveRequestsForLightOnes(t *testing.T) {
 
 func TestOnlyStalledHoldersOfAShortPoolAreEvicted(t *testing.T) {
 	b := newTestBudget()
-	stalled, trickling, reading, draining, computing := openAccount(b), openAccount(b), openAccount(b), openAccount(b), openAccount(b)
+	stalled, trickling, reading, draining, computing := openAccount(b), openAccount(b), openAccount(b), openAccount(b),
+		openAccount(b)
 	for _, a := range []*Account{stalled, trickling, reading, draining} {
 		a.ChargeUnsent(Replies, 40*mib)
 	}
@@ -94,12 +97,15 @@ func TestOnlyStalledHoldersOfAShortPoolAreEvicted(t *testing.T) {
 			b.checkProgress()
 		}
 	}
-	if runChecks(); b.evictedCount != 0 {
+	runChecks()
+	if b.evictedCount != 0 {
 		t.Fatalf("%d accounts were evicted although nothing waits", b.evictedCount)
 	}
 	waiting := startWait(openAccount(b), 100*mib)
-	if runChecks(); !stalled.isClosed || !trickling.isClosed || b.evictedCount != 2 {
-		t.Fatalf("%d accounts were evicted; expected the stalled one (%t) and the trickling one (%t)", b.evictedCount, stalled.isClosed, trickling.isClosed)
+	runChecks()
+	if !stalled.isClosed || !trickling.isClosed || b.evictedCount != 2 {
+		t.Fatalf("%d accounts were evicted; expected the stalled one (%t) and the trickling one (%t)", b.evictedCount,
+			stalled.isClosed, trickling.isClosed)
 	}
 	requireGrants(t, []*waiter{waiting}, true)
 }
@@ -120,19 +126,23 @@ func TestReadIsRepeatedUntilItsLimitHoldsTheReply(t *testing.T) {
 		var call Call
 		call.Start(openAccount(b), 0)
 		attemptCount := 0
-		_, err := call.Do(t.Context(), &kv.Request{ListLeases: &kv.ListLeasesRequest{}}, func(_ context.Context, request *kv.Request) (*kv.Response, error) {
-			if attemptCount++; attemptCount > 1 && b.used[Replies] != request.MaxReplyBytes {
-				t.Errorf("%d bytes are reserved for a limit of %d", b.used[Replies], request.MaxReplyBytes)
-			}
-			if replyBytes > request.MaxReplyBytes {
-				return nil, kv.ErrReplyTooLarge
-			}
-			return &kv.Response{}, nil
-		})
+		_, err := call.Do(t.Context(), &kv.Request{ListLeases: &kv.ListLeasesRequest{}},
+			func(_ context.Context, request *kv.Request) (*kv.Response, error) {
+				attemptCount++
+				if attemptCount > 1 && b.used[Replies] != request.MaxReplyBytes {
+					t.Errorf("%d bytes are reserved for a limit of %d", b.used[Replies], request.MaxReplyBytes)
+				}
+				if replyBytes > request.MaxReplyBytes {
+					return nil, kv.ErrReplyTooLarge
+				}
+				return &kv.Response{}, nil
+			})
 		if attemptCount != expectedCount || errors.Is(err, kv.ErrReplyTooLarge) != (replyBytes > kv.MaxReadReplyBytes) {
-			t.Errorf("a reply of %d bytes took %d attempts and gave %v; expected %d attempts", replyBytes, attemptCount, err, expectedCount)
+			t.Errorf("a reply of %d bytes took %d attempts and gave %v; expected %d attempts", replyBytes, attemptCount,
+				err, expectedCount)
 		}
-		if call.Finish(100).Release(); b.used != (Limits{}) {
+		call.Finish(100).Release()
+		if b.used != (Limits{}) {
 			t.Errorf("%v remains in use", b.used)
 		}
 	}
@@ -160,7 +170,8 @@ func TestBufferKeepsItsGrantForTheAdditionThatWaited(t *testing.T) {
 			t.Fatalf("onRoom was called %d times; expected once, and room for the addition", roomCount)
 		}
 		buffer.Close()
-		if other.Close(); b.used != (Limits{}) {
+		other.Close()
+		if b.used != (Limits{}) {
 			t.Fatalf("%v remains in use", b.used)
 		}
 	})

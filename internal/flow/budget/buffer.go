@@ -64,7 +64,8 @@ func (b *Buffer) TryPrepare(size int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.waiter == nil && b.grantedBytes < int64(size) {
-		if b.releaseGrant(); b.account.TryReserve(Updates, int64(size)) {
+		b.releaseGrant()
+		if b.account.TryReserve(Updates, int64(size)) {
 			b.grantedBytes = int64(size)
 		} else {
 			b.waiter = b.account.startWait(Updates, int64(size), b.endWait)

@@ -70,8 +70,9 @@ func (c *Call) Do(ctx context.Context, request *kv.Request, do DoFunc) (*kv.Resp
 	}
 }
 
-// convertToMonotonic replaces a linearizable read of keys by a monotonic one from the current revision, which is as recent. Otherwise
-// it would hold its reservation while it waits for a quorum, and block the reads that need none. Leases have no revisions.
+// convertToMonotonic replaces a linearizable read of keys by a monotonic one from the current revision, which is as
+// recent. Otherwise it would hold its reservation while it waits for a quorum, and block the reads that need none.
+// Leases have no revisions.
 func convertToMonotonic(ctx context.Context, request *kv.Request, do DoFunc) error {
 	if request.Monotonic || !request.Op.IsReadOnly() {
 		return nil
@@ -111,7 +112,8 @@ func (c *Call) NewWriteContext(ctx context.Context) context.Context {
 	return upstream.NewContext(ctx, &c.upstreamBytes)
 }
 
-// ReserveWriteReply waits for room for a write's reply of size bytes and keyCount keys, and charges what it holds meanwhile.
+// ReserveWriteReply waits for room for a write's reply of size bytes and keyCount keys, and charges what it holds
+// meanwhile.
 func (c *Call) ReserveWriteReply(ctx context.Context, size int, keyCount int64) error {
 	// The keys and values of a local reply are the store's.
 	heldBytes := c.upstreamBytes.Load() + keyCount*kv.KeyValueOverheadBytes
@@ -137,7 +139,8 @@ func countKeys(result *kv.OpResult) (keyCount int64) {
 // reserveReply releases the earlier reservation first: calls that held bytes while they wait could deadlock.
 func (c *Call) reserveReply(ctx context.Context, size int64) error {
 	c.account.Release(Replies, c.replyBytes)
-	if c.replyBytes = 0; size <= SmallReplyBytes {
+	c.replyBytes = 0
+	if size <= SmallReplyBytes {
 		return nil
 	}
 	if err := c.account.Reserve(ctx, Replies, size); err != nil {

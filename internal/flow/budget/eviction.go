@@ -10,7 +10,8 @@ const (
 	stallCheckCount, maxDrainCheckCount = 4, 64
 )
 
-// progressWindow holds the bytes that an account transferred in its latest consecutive checks with unfinished transfers.
+// progressWindow holds the bytes that an account transferred in its latest consecutive checks with unfinished
+// transfers.
 type progressWindow struct {
 	checkCount int
 	byteCounts [stallCheckCount]int64
@@ -59,7 +60,8 @@ func (b *Budget) checkProgress() {
 	for _, a := range stalled {
 		b.evictAccount(a)
 	}
-	if b.isCheckScheduled = false; len(b.holders) > 0 {
+	b.isCheckScheduled = false
+	if len(b.holders) > 0 {
 		b.ensureCheckScheduled()
 	}
 }

@@ -24,7 +24,8 @@ func TestShareFollowsTheRatioToAnyBaseline(t *testing.T) {
 		baseline := drawDuration(t, "baseline", time.Millisecond, 200*time.Millisecond)
 		expectShare := func(latency, duration time.Duration, low, high Share) {
 			if share := recordWrites(&meter, latency, duration).GetMoveShare(); share < low || share > high {
-				t.Fatalf("share is %v after %v at a latency of %v, expected %v to %v", share, duration, latency, low, high)
+				t.Fatalf("share is %v after %v at a latency of %v, expected %v to %v", share, duration, latency, low,
+					high)
 			}
 		}
 		expectShare(baseline, drawDuration(t, "duration", 2*time.Second, 2*time.Minute), 1, 1)
@@ -46,7 +47,8 @@ func TestMovePausesBetweenTheStallsOfASaturatedSite(t *testing.T) {
 		var meter Meter
 		recordWrites(&meter, 5*time.Millisecond, 10*time.Second)
 		recordWrites(&meter, 200*time.Millisecond, stallDuration)
-		if share := recordWrites(&meter, 5*time.Millisecond, 3*time.Second).GetMoveShare(); (share == 0) != expectedPause {
+		if share := recordWrites(&meter, 5*time.Millisecond,
+			3*time.Second).GetMoveShare(); (share == 0) != expectedPause {
 			t.Errorf("share is %v after slow writes for %v, expected a pause: %t", share, stallDuration, expectedPause)
 		}
 	}
@@ -83,10 +85,14 @@ func TestStalledNodeHasNoHeadroomAndIdleNodeHasAll(t *testing.T) {
 func TestMedianIsTheReadingOfAMajority(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		draw := func() Reading {
-			return Reading{Latency: drawDuration(t, "latency", 1, time.Minute), Limit: drawDuration(t, "limit", limitSlack, time.Second)}
+			return Reading{
+				Latency: drawDuration(t, "latency", 1, time.Minute),
+				Limit:   drawDuration(t, "limit", limitSlack, time.Second),
+			}
 		}
 		majority := draw()
-		readings := rapid.Permutation([]Reading{majority, majority, majority, draw(), draw(), {}, {}, {}}).Draw(t, "order")
+		readings := rapid.Permutation([]Reading{majority, majority, majority, draw(), draw(), {}, {}, {}}).Draw(t,
+			"order")
 		if actual, expected := GetMedian(readings).getShare(), majority.getShare(); actual != expected {
 			t.Fatalf("share of %v is %v, expected %v", readings, actual, expected)
 		}
@@ -95,12 +101,15 @@ func TestMedianIsTheReadingOfAMajority(t *testing.T) {
 
 func TestSlowedMoveTakesAsLongOnASmallSite(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		fullRate, clientCount := float64(rapid.IntRange(1, 100_000).Draw(t, "fullRate")), rapid.Int64Range(1, 1_000_000).Draw(t, "clientCount")
+		fullRate, clientCount := float64(rapid.IntRange(1, 100_000).Draw(t, "fullRate")),
+			rapid.Int64Range(1, 1_000_000).Draw(t, "clientCount")
 		if rate := Share(1).GetMoveRate(fullRate, clientCount); rate < fullRate*0.999 || rate > fullRate*1.001 {
 			t.Fatalf("rate is %v at a share of 1, expected %v", rate, fullRate)
 		}
-		if rate := Share(0.5).GetMoveRate(fullRate, clientCount); rate <= 0 || rate > 1.001*min(fullRate/2, float64(clientCount)/siteMoveDuration.Seconds()) {
-			t.Fatalf("rate is %v at a share of 0.5, expected at most half, and at least %v for the site", rate, siteMoveDuration)
+		if rate := Share(0.5).GetMoveRate(fullRate, clientCount); rate <= 0 ||
+			rate > 1.001*min(fullRate/2, float64(clientCount)/siteMoveDuration.Seconds()) {
+			t.Fatalf("rate is %v at a share of 0.5, expected at most half, and at least %v for the site", rate,
+				siteMoveDuration)
 		}
 	})
 }
@@ -115,7 +124,8 @@ func TestBacklogEndsWithinItsAgeAtAnyWriteRate(t *testing.T) {
 			backlog := Backlog{uint64(remaining), time.Duration(remaining / changesPerSecond * float64(time.Second))}
 			interval := backlog.GetInterval(batchSize, 0.001)
 			remaining += changesPerSecond*interval.Seconds() - float64(batchSize)
-			if elapsed += interval; elapsed > initialAge*101/100 {
+			elapsed += interval
+			if elapsed > initialAge*101/100 {
 				t.Fatalf("%.0f changes remain after %v, expected none after %v", remaining, elapsed, initialAge)
 			}
 		}

@@ -63,7 +63,8 @@ func (m *Meter) RecordSample(sample Sample, oldestWait time.Duration) Reading {
 	second := &m.seconds[m.getSecondIndex()]
 	*second = second.add(sample)
 	m.recent[m.sampleCount%recentSampleCount] = sample
-	if m.sampleCount++; m.sampleCount%samplesPerSecond == 0 {
+	m.sampleCount++
+	if m.sampleCount%samplesPerSecond == 0 {
 		m.seconds[m.getSecondIndex()] = Sample{}
 	}
 	var recent Sample
@@ -100,7 +101,8 @@ func (m *Meter) getBaseline() (baseline time.Duration) {
 		writeCount, busySecondCount = writeCount+second.Count, busySecondCount+min(second.Count, 1)
 	}
 	for _, second := range m.seconds {
-		if mean := second.getMean(); mean > 0 && 2*second.Count*busySecondCount >= writeCount && (baseline == 0 || mean < baseline) {
+		if mean := second.getMean(); mean > 0 && 2*second.Count*busySecondCount >= writeCount &&
+			(baseline == 0 || mean < baseline) {
 			baseline = mean
 		}
 	}

@@ -1,11 +1,16 @@
 package headroom
 
-import "math"
+import (
+	"math"
+	"time"
+)
 
 // A pass over a node's keys gets plannedPassThreads for each plannedDataBytes, so that it takes the same few seconds
 // at any size. No reading can bound it on a standby, which has no writes but may share its cores with the primary.
-// See journal/longest-write-in-a-seed.md.
+// Its own late wake-ups do. See journal/longest-write-in-a-seed.md and journal/twelve-cores.md.
 const (
+	// writeWakeupCount is about the number of wake-ups that a write waits for.
+	writeWakeupCount   = 8
 	plannedPassThreads = 0.5
 	maxPassThreadCount = 4
 )
@@ -21,8 +26,11 @@ type Pass struct {
 func (p Pass) GetThreadCount() int { return int(math.Ceil(p.getFullRate())) }
 
 // GetShare returns the fraction of the time for which each of those threads works, on a node with reading.
-func (p Pass) GetShare(reading Reading) Share {
-	rate := max(Share(p.getFullRate())*reading.WithSeedLimit().getUnboundedCopyShare(), plannedPassThreads*getMinCopyShare(p.DataBytes))
+// lateness is by how much the thread's last slice of work and its pause took longer than planned.
+func (p Pass) GetShare(reading Reading, lateness time.Duration) Share {
+	reading.Latency = max(reading.Latency, writeWakeupCount*lateness)
+	rate := max(Share(p.getFullRate())*reading.WithSeedLimit().getUnboundedCopyShare(),
+		plannedPassThreads*getMinCopyShare(p.DataBytes))
 	return rate / Share(p.GetThreadCount())
 }
 

@@ -13,20 +13,25 @@ func TestSeedFollowsAnAbsoluteLatencyLimit(t *testing.T) {
 		reading  Reading
 		expected time.Duration
 	}{
-		"no writes":                     {Reading{}, PageInterval},
-		"five times a fast baseline":    {Reading{Latency: 10 * ms, Limit: 5 * ms}, PageInterval},
-		"1.25 times the absolute limit": {Reading{Latency: 12500 * time.Microsecond, Limit: 6 * ms}, PageInterval * 625 / 256},
+		"no writes":                  {Reading{}, PageInterval},
+		"five times a fast baseline": {Reading{Latency: 10 * ms, Limit: 5 * ms}, PageInterval},
+		"1.25 times the absolute limit": {
+			Reading{Latency: 12500 * time.Microsecond, Limit: 6 * ms}, PageInterval * 625 / 256,
+		},
 		"the baseline of a slow site":   {Reading{Latency: 40 * ms, Limit: 81 * ms}, PageInterval},
 		"a stall, at the minimum share": {Reading{Latency: time.Minute, Limit: 6 * ms}, 5 * PageInterval},
 	} {
-		if actual := test.reading.GetSeedInterval(Seed{DataBytes: plannedDataBytes}); (actual - test.expected).Abs() > time.Microsecond {
+		if actual := test.reading.GetSeedInterval(Seed{DataBytes: plannedDataBytes}); (actual - test.expected).Abs() >
+			time.Microsecond {
 			t.Errorf("%s: the interval is %v, expected %v", name, actual, test.expected)
 		}
 	}
 }
 
 func TestFullRateOfASeedGrowsWithItsSize(t *testing.T) {
-	for pageCount, expected := range map[int64]time.Duration{0: PageInterval, 6000: 5 * time.Millisecond, 30_000: minSeedInterval} {
+	for pageCount, expected := range map[int64]time.Duration{
+		0: PageInterval, 6000: 5 * time.Millisecond, 30_000: minSeedInterval,
+	} {
 		if actual := (Reading{}).GetSeedInterval(Seed{DataBytes: pageCount * pageBytes}); actual != expected {
 			t.Errorf("the interval for %d pages is %v, expected %v", pageCount, actual, expected)
 		}
@@ -45,10 +50,16 @@ func simulateCopy(reading Reading, seed Seed) (elapsed time.Duration, retainedBy
 
 func TestSlowedSeedEndsWithinItsRetention(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		seed := Seed{DataBytes: rapid.Int64Range(1, 6<<10).Draw(t, "dataMiB") << 20, ChangeBytesPerSecond: rapid.Int64Range(1, 35).Draw(t, "rate") << 20, MaxRetainedBytes: 1 << 30}
-		reading := Reading{Latency: drawDuration(t, "latency", time.Millisecond, retentionLatencyLimit), Limit: 6 * time.Millisecond}
+		seed := Seed{
+			DataBytes:            rapid.Int64Range(1, 6<<10).Draw(t, "dataMiB") << 20,
+			ChangeBytesPerSecond: rapid.Int64Range(1, 35).Draw(t, "rate") << 20, MaxRetainedBytes: 1 << 30,
+		}
+		reading := Reading{
+			Latency: drawDuration(t, "latency", time.Millisecond, retentionLatencyLimit), Limit: 6 * time.Millisecond,
+		}
 		if elapsed, retainedBytes := simulateCopy(reading, seed); retainedBytes > seed.MaxRetainedBytes {
-			t.Fatalf("the copy took %v and %d bytes of retention, expected at most %d", elapsed, retainedBytes, seed.MaxRetainedBytes)
+			t.Fatalf("the copy took %v and %d bytes of retention, expected at most %d", elapsed, retainedBytes,
+				seed.MaxRetainedBytes)
 		}
 	})
 }
@@ -63,7 +74,8 @@ func TestSlowedSeedLeavesABacklogOfAQuarterOfItsImage(t *testing.T) {
 
 func TestRetentionDoesNotHurryASeedOnAnOverloadedSite(t *testing.T) {
 	seed := Seed{DataBytes: 5 << 30, ChangeBytesPerSecond: 35 << 20, RetainedBytes: 1 << 30, MaxRetainedBytes: 1 << 30}
-	if actual := (Reading{Latency: time.Second, Limit: 6 * time.Millisecond}).GetSeedInterval(seed); (actual - 5*PageInterval).Abs() > time.Microsecond {
+	if actual := (Reading{Latency: time.Second, Limit: 6 * time.Millisecond}).GetSeedInterval(seed); (actual -
+		5*PageInterval).Abs() > time.Microsecond {
 		t.Errorf("the interval is %v, expected %v", actual, 5*PageInterval)
 	}
 }
@@ -99,5 +111,16 @@ func TestRateMeterAveragesRecentGrowthAndRestartsWithItsCounter(t *testing.T) {
 	total = 0
 	if rate := advance(2*time.Second, 40); rate < 1999 || rate > 2000 {
 		t.Errorf("the rate after a reset is %d, expected 2000", rate)
+	}
+}
+
+func TestWritesBeforeASeedDoNotHurryIt(t *testing.T) {
+	seed := Seed{
+		DataBytes: 1 << 30, CopiedBytes: 300 << 20, RetainedBytes: 40 << 20, MaxRetainedBytes: 12 << 30,
+		ChangeBytesPerSecond: 40 << 20,
+	}
+	actual := (Reading{Latency: 100 * time.Millisecond, Limit: 6 * time.Millisecond}).GetSeedInterval(seed)
+	if (actual - 5*PageInterval).Abs() > time.Microsecond {
+		t.Errorf("the interval is %v, expected %v", actual, 5*PageInterval)
 	}
 }

@@ -30,7 +30,8 @@ const (
 // 88,000 changes of the planned sizes a second, which a standby's node can apply; see journal/mirror-throughput.md.
 const PageInterval = 14 * time.Millisecond
 
-// A backlog is copied at least minCatchUpFactor times as fast as the primary writes, and at its full share fullCatchUpFactor times.
+// A backlog is copied at least minCatchUpFactor times as fast as the primary writes, and at its full share
+// fullCatchUpFactor times.
 const minCatchUpFactor, fullCatchUpFactor = 2, 4
 
 // getShare returns 1 up to r.Limit. Beyond it, the share falls with the square of the latency.
@@ -42,8 +43,9 @@ func (r Reading) getShare() Share {
 	return ratio * ratio
 }
 
-// GetCopyShare returns the share of a backlog or a backup of a site with dataBytes, whose cost ends with it. It is never 0.
-// It falls faster than a move's, because a copy seldom reaches its full rate, and only a share well below 1 slows it.
+// GetCopyShare returns the share of a backlog or a backup of a site with dataBytes, whose cost ends with it. It is
+// never 0. It falls faster than a move's, because a copy seldom reaches its full rate, and only a share well below 1
+// slows it.
 func (r Reading) GetCopyShare(dataBytes int64) Share {
 	return max(r.getUnboundedCopyShare(), getMinCopyShare(dataBytes))
 }
@@ -55,17 +57,20 @@ func getMinCopyShare(dataBytes int64) Share {
 }
 
 // GetMoveShare returns the share of a move. It can be 0, because a moved client costs more until the promote, and
-// slowing down later does not undo that. A pause ends at the latest when a latency below maxMoveLatency has become the baseline.
+// slowing down later does not undo that. A pause ends at the latest when a latency below maxMoveLatency has become the
+// baseline.
 func (r Reading) GetMoveShare() Share {
 	r.Limit += moveSlack
-	if share := r.getShare(); share >= minMoveShare && r.Latency < maxMoveLatency && r.Sustained < saturationFactor*r.Limit {
+	if share := r.getShare(); share >= minMoveShare && r.Latency < maxMoveLatency &&
+		r.Sustained < saturationFactor*r.Limit {
 		return share
 	}
 	return 0
 }
 
-// GetMoveRate returns the clients to move each second, of a site's clientCount. A share below 1 applies to the fraction of the
-// site that moves, if that is the stricter bound: the pace of a plan could move a small site before any reading reflects it.
+// GetMoveRate returns the clients to move each second, of a site's clientCount. A share below 1 applies to the fraction
+// of the site that moves, if that is the stricter bound: the pace of a plan could move a small site before any reading
+// reflects it.
 func (s Share) GetMoveRate(fullRate float64, clientCount int64) float64 {
 	if s == 0 {
 		return 0
@@ -79,7 +84,8 @@ func (s Share) StretchInterval(interval time.Duration) time.Duration {
 	return time.Duration(float64(interval) / float64(s))
 }
 
-// GetMedian returns the reading of a cluster. A minority of slow nodes does not set it, and nodes without writes do not count.
+// GetMedian returns the reading of a cluster. A minority of slow nodes does not set it, and nodes without writes do not
+// count.
 func GetMedian(readings []Reading) Reading {
 	readings = slices.DeleteFunc(slices.Clone(readings), func(r Reading) bool { return r.Latency == 0 })
 	if len(readings) == 0 {
@@ -96,8 +102,10 @@ type Backlog struct {
 	Age time.Duration
 }
 
-// GetInterval returns the time that a page of changeCount changes gets at share. The backlog shrinks at any share and write rate.
+// GetInterval returns the time that a page of changeCount changes gets at share. The backlog shrinks at any share and
+// write rate.
 func (b Backlog) GetInterval(changeCount int, share Share) time.Duration {
 	factor := max(minCatchUpFactor, fullCatchUpFactor*float64(share))
-	return min(share.StretchInterval(PageInterval), time.Duration(float64(b.Age)*float64(changeCount)/float64(max(b.ChangeCount, 1))/factor))
+	return min(share.StretchInterval(PageInterval),
+		time.Duration(float64(b.Age)*float64(changeCount)/float64(max(b.ChangeCount, 1))/factor))
 }

@@ -31,7 +31,9 @@ func getRetryDelay(failureCount, destinationCount int) time.Duration {
 // an error other than kv.ErrUnavailable, or ctx ends. It returns that destination.
 // A slow attempt keeps running while the next one starts after delay, which doubles
 // each time. The remaining attempts are cancelled on return.
-func Call[D, R any](ctx context.Context, destinations []D, delay time.Duration, attempt func(context.Context, D) (R, error)) (R, D, error) {
+func Call[D, R any](
+	ctx context.Context, destinations []D, delay time.Duration, attempt func(context.Context, D) (R, error),
+) (R, D, error) {
 	type outcome struct {
 		index int
 		reply R
@@ -86,7 +88,8 @@ func Call[D, R any](ctx context.Context, destinations []D, delay time.Duration, 
 				return result.reply, destinations[result.index], result.err
 			}
 			running[result.index], lastErr = false, result.err
-			if failureCount++; failureCount < len(destinations) {
+			failureCount++
+			if failureCount < len(destinations) {
 				startAttempt()
 			} else {
 				retrying = true

@@ -13,7 +13,7 @@ import (
 
 func attemptByName(ctx context.Context, destination string) (string, error) {
 	switch destination {
-	case "silent":
+	case "unresponsive":
 		<-ctx.Done()
 		return "", ctx.Err()
 	case "slow":
@@ -32,11 +32,11 @@ func TestCall(t *testing.T) {
 		expectedError               error
 		expectedTime                time.Duration
 	}{
-		{"healthy silent", "healthy", nil, 0},
+		{"healthy unresponsive", "healthy", nil, 0},
 		{"down healthy", "healthy", nil, 0},
-		{"silent healthy", "healthy", nil, DefaultDelay},
-		{"slow silent", "slow", nil, DefaultDelay * 3 / 2},
-		{"silent down healthy", "healthy", nil, DefaultDelay},
+		{"unresponsive healthy", "healthy", nil, DefaultDelay},
+		{"slow unresponsive", "slow", nil, DefaultDelay * 3 / 2},
+		{"unresponsive down healthy", "healthy", nil, DefaultDelay},
 		{"refusing healthy", "", kv.ErrRefused, 0},
 		{"down down", "", context.DeadlineExceeded, 5 * time.Second},
 		{"", "", kv.ErrUnavailable, 0},
@@ -47,7 +47,8 @@ func TestCall(t *testing.T) {
 				defer cancel()
 				start := time.Now()
 				reply, _, err := Call(ctx, strings.Fields(test.destinations), DefaultDelay, attemptByName)
-				if reply != test.expectedReply || !errors.Is(err, test.expectedError) || time.Since(start) != test.expectedTime {
+				if reply != test.expectedReply || !errors.Is(err, test.expectedError) ||
+					time.Since(start) != test.expectedTime {
 					t.Fatalf("got %q, %v after %v of simulated time", reply, err, time.Since(start))
 				}
 			})
@@ -67,7 +68,8 @@ func TestAbortEndsOnlyTheCallsInProgress(t *testing.T) {
 			err     error
 			elapsed time.Duration
 		}{{kv.ErrUnavailable, time.Minute}, {context.DeadlineExceeded, time.Hour}} {
-			if _, err := CallPeer(ctx, peer, call, "silent"); !errors.Is(err, expected.err) || time.Since(start) != expected.elapsed {
+			if _, err := CallPeer(ctx, peer, call, "unresponsive"); !errors.Is(err, expected.err) ||
+				time.Since(start) != expected.elapsed {
 				t.Fatalf("got %v after %v of simulated time, expected %+v", err, time.Since(start), expected)
 			}
 		}

@@ -40,7 +40,9 @@ func (p *Peer[D]) getGeneration() *generation {
 }
 
 // CallPeer makes one attempt, on the caller's goroutine.
-func CallPeer[D, Q, R any](ctx context.Context, peer *Peer[D], method func(D, context.Context, Q) (R, error), request Q) (R, error) {
+func CallPeer[D, Q, R any](
+	ctx context.Context, peer *Peer[D], method func(D, context.Context, Q) (R, error), request Q,
+) (R, error) {
 	attemptContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(peer.getGeneration().ctx, cancel)()

@@ -14,10 +14,12 @@ const (
 
 // Window decides when the next round of a batched operation may start. It does no I/O.
 //
-// Work that arrives during a round waits for the next, so batches grow with the load, and with any delay that a shortage
-// of CPU adds. Rounds overlap only as far as their shortest recent duration, which has no queueing in it, calls for.
+// Work that arrives during a round waits for the next, so batches grow with the load, and with any delay that a
+// shortage of CPU adds. Rounds overlap only as far as their shortest recent duration, which has no queueing in it,
+// calls for.
 type Window struct {
-	// Quantum is the part of the shortest duration for which one round is in flight, and the time between short rounds under contention.
+	// Quantum is the part of the shortest duration for which one round is in flight, and the time between short rounds
+	// under contention.
 	Quantum time.Duration
 	// MaxDelay bounds the time between two starts, so that a lost or stalled round does not hold up the others.
 	MaxDelay time.Duration
@@ -47,7 +49,8 @@ func (w *Window) RequestStart(now time.Time, inFlightCount int) time.Duration {
 		spacing = min(w.average/(depth+1), w.MaxDelay)
 	}
 	delay := max(spacing-now.Sub(w.startTime), 0)
-	if w.isContended = delay > 0; delay == 0 {
+	w.isContended = delay > 0
+	if delay == 0 {
 		w.startTime = now
 	}
 	return delay

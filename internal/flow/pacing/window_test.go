@@ -40,7 +40,8 @@ func TestWindowStartsAboutOneRoundInEachQuantum(t *testing.T) {
 func TestQueueingEnlargesBatchesAndNotTheWindow(t *testing.T) {
 	window, start := newTestWindow(), time.Now()
 	runSaturated(window, start, time.Second, 3*time.Millisecond)
-	if roundCount, peakCount := runSaturated(window, start.Add(time.Second), time.Second, 30*time.Millisecond); peakCount != 3 || roundCount > 102 {
+	if roundCount, peakCount := runSaturated(window, start.Add(time.Second), time.Second,
+		30*time.Millisecond); peakCount != 3 || roundCount > 102 {
 		t.Errorf("%d rounds started with %d in flight, expected at most 102 with 3", roundCount, peakCount)
 	}
 }

@@ -10,7 +10,8 @@ import (
 type Estimate struct {
 	// HalfLife is the time in which the estimate halves without a higher sample.
 	HalfLife time.Duration
-	// MaxGrowth bounds what one sample adds to twice the estimate. One outage then has little effect, and a lasting delay is learned in a few samples.
+	// MaxGrowth bounds what one sample adds to twice the estimate. One outage then has little effect, and a lasting
+	// delay is learned in a few samples.
 	MaxGrowth time.Duration
 
 	value     time.Duration

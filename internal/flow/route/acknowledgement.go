@@ -12,7 +12,7 @@ import (
 const (
 	// pingDelay leaves a quiet session time to answer its probe first.
 	pingDelay = maxProbeDelay + responseTimeout
-	// pingTimeout allows for two retransmissions. The session then counts as silent.
+	// pingTimeout allows for two retransmissions. The session then counts as unresponsive.
 	pingTimeout = time.Second
 	// A node's clock may be slower than the client's by this fraction.
 	clockDriftDivisor = 1000
@@ -27,7 +27,8 @@ type acknowledgement struct {
 	// watchID is that of the latest attach, which was sent at attachedAt, or 0 once it is answered.
 	watchID    kv.WatchID
 	attachedAt time.Time
-	// nodeAge is the latest kv.Update.SessionAge. Without a backlog, that update would have arrived undelayedAge after the dial.
+	// nodeAge is the latest kv.Update.SessionAge. Without a backlog, that update would have arrived undelayedAge after
+	// the dial.
 	nodeAge, undelayedAge time.Duration
 }
 

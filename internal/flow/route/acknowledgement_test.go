@@ -13,7 +13,9 @@ func TestRequestsAndWatchesLeaveAOneWayConnection(t *testing.T) {
 			blocked := s.router.GetActive()
 			s.getActiveNode().isOneWay = true
 			s.startRequest()
-			elapsed := s.runUntil(1700*time.Millisecond, "the request is answered", func() bool { return len(s.requests) == 0 })
+			elapsed := s.runUntil(1700*time.Millisecond, "the request is answered", func() bool {
+				return len(s.requests) == 0
+			})
 			s.runUntil(5*tickInterval, "the watches have moved", func() bool { return s.router.GetActive() != blocked })
 			return elapsed
 		})
@@ -26,18 +28,23 @@ func TestWatchesLeaveOneSecondAfterAnUnansweredPing(t *testing.T) {
 	s.router.HandleWatchAttach(s.now, s.router.GetActive().ID, 1)
 	s.stepRouter()
 	s.runUntil(time.Second, "the client pings", func() bool { return s.pingCount > 0 })
-	elapsed := s.runUntil(time.Second+5*tickInterval, "the watches have moved", func() bool { return s.attachCount > 0 })
+	elapsed := s.runUntil(time.Second+5*tickInterval, "the watches have moved", func() bool {
+		return s.attachCount > 0
+	})
 	s.requireTrue(elapsed >= time.Second, "the watches moved %v after the ping, expected 1s", elapsed)
 }
 
 func TestSlowRequestCostsOnePingAndAPromptOneNone(t *testing.T) {
-	for delay, expectedCount := range map[time.Duration]int{pingDelay - 2*tickInterval: 0, minStallTimeout - tickInterval: 1} {
+	for delay, expectedCount := range map[time.Duration]int{
+		pingDelay - 2*tickInterval: 0, minStallTimeout - tickInterval: 1,
+	} {
 		s := startSimulation(t, 1, false)
 		s.getReplyTime = func() time.Time { return s.now.Add(delay) }
 		s.startRequest()
 		s.runFor(2 * minStallTimeout)
 		s.requireTrue(s.pingCount == expectedCount && s.dialCount == 0,
-			"%d pings and %d dials for a request of %v, expected %d and 0", s.pingCount, s.dialCount, delay, expectedCount)
+			"%d pings and %d dials for a request of %v, expected %d and 0", s.pingCount, s.dialCount, delay,
+			expectedCount)
 	}
 }
 
@@ -46,11 +53,13 @@ func TestSessionIsLeftOnlyIfNothingExplainsAnUnansweredPing(t *testing.T) {
 		recordArrival       func(s *simulation, id SessionID)
 		expectedAttachCount int
 	}{
-		"heartbeats":   {func(*simulation, SessionID) {}, 1},
-		"pong":         {func(s *simulation, id SessionID) { s.router.HandlePong(id, s.now) }, 0},
-		"older reply":  {func(s *simulation, id SessionID) { s.router.HandleReply(s.now, id, time.Time{}) }, 0},
-		"upload":       {func(s *simulation, id SessionID) { s.router.HandleArrivals(id, s.now, s.now, 0) }, 0},
-		"large update": {func(s *simulation, id SessionID) { s.router.HandleArrivals(id, s.now, time.Time{}, tickInterval) }, 0},
+		"heartbeats":  {func(*simulation, SessionID) {}, 1},
+		"pong":        {func(s *simulation, id SessionID) { s.router.HandlePong(id, s.now) }, 0},
+		"older reply": {func(s *simulation, id SessionID) { s.router.HandleReply(s.now, id, time.Time{}) }, 0},
+		"upload":      {func(s *simulation, id SessionID) { s.router.HandleArrivals(id, s.now, s.now, 0) }, 0},
+		"large update": {func(s *simulation, id SessionID) {
+			s.router.HandleArrivals(id, s.now, time.Time{}, tickInterval)
+		}, 0},
 	} {
 		s := startSimulation(t, 1, false)
 		id := s.router.GetActive().ID
@@ -75,7 +84,8 @@ func TestOnlyAnUnansweredAttachIsFollowedByAPing(t *testing.T) {
 			s.advanceTick()
 			s.router.HandleWatchAnswer(id, answeredID)
 		}
-		s.requireTrue(s.pingCount == expectedCount, "%d pings while watch %d has events, expected %d", s.pingCount, answeredID, expectedCount)
+		s.requireTrue(s.pingCount == expectedCount, "%d pings while watch %d has events, expected %d", s.pingCount,
+			answeredID, expectedCount)
 	}
 }
 
@@ -87,7 +97,8 @@ func TestOnlyEventsThatPrecedeAPingRestartItsTimeout(t *testing.T) {
 			session := s.router.findSession(s.router.GetActive().ID)
 			start := session.dialedAt.Add(24 * time.Hour)
 			s.router.HandleWatchAttach(start, session.ID, 1)
-			for elapsed := time.Duration(0); elapsed < 2*minStallTimeout+pingTimeout && !session.isBlocked; elapsed += tickInterval {
+			for elapsed := time.Duration(0); elapsed < 2*minStallTimeout+pingTimeout &&
+				!session.isBlocked; elapsed += tickInterval {
 				now, age := start.Add(elapsed), initialAge+elapsed
 				if hasBacklog {
 					age = initialAge + elapsed/8

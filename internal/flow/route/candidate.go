@@ -37,7 +37,7 @@ func (r *Router) findDestination() *Session {
 	}
 	// A node that is not Serving is better only than a node that does not answer.
 	switch {
-	case r.getHealth(r.active) > healthSilent:
+	case r.getHealth(r.active) > healthUnresponsive:
 		return nil
 	case assignedHealth >= healthNotServing:
 		return assigned
@@ -50,7 +50,8 @@ func (r *Router) findDestination() *Session {
 // getReturnTime returns when a client that fell back may use s, which is Serving.
 func (r *Router) getReturnTime(s *Session) time.Time {
 	recoveredAt := s.servingChangedAt
-	if failedAt := r.clusters[s.Cluster].failedAt; recoveredAt.Equal(s.openedAt) && failedAt.Before(recoveredAt) && recoveredAt.Sub(failedAt) < minReturnDelay+returnDelayJitter {
+	if failedAt := r.clusters[s.Cluster].failedAt; recoveredAt.Equal(s.openedAt) && failedAt.Before(recoveredAt) &&
+		recoveredAt.Sub(failedAt) < minReturnDelay+returnDelayJitter {
 		// The node recovered during the backoff, which has already spread the clients.
 		recoveredAt = failedAt
 	}
@@ -77,7 +78,7 @@ func (r *Router) chooseCandidate() {
 	}
 	r.candidate, r.hasStarted = destination, true
 	destination.answered, destination.caughtUp, destination.attachedAt = false, false, r.now
-	r.hasPassed(r.now.Add(SilenceTimeout))
+	r.hasPassed(r.now.Add(IdleTimeout))
 	r.emitAction(Attach, destination)
 	if r.active != nil {
 		r.emitAction(Probe, destination)

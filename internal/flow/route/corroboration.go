@@ -3,7 +3,8 @@ package route
 import "time"
 
 // Late messages prolong a session's timeouts only as far as another node is late too. Then the cause is the
-// client, its network or an overload, and leaving would not help. One node's pauses must not delay its clients' failover.
+// client, its network or an overload, and leaving would not help. One node's pauses must not delay its clients'
+// failover.
 
 // corroborationFactor allows for the few samples that a client has of other nodes.
 const corroborationFactor = 8
@@ -35,10 +36,10 @@ func (s *Session) isLateAlone() bool {
 	return s.Gateway == 0 && s.delay.Get(s.receivedAt)-normalDelay > max(s.observedDelay, s.flow.Delay)
 }
 
-// compareDelays samples the other sessions, at most once in each SilenceTimeout.
+// compareDelays samples the other sessions, at most once in each IdleTimeout.
 func (r *Router) compareDelays(late *Session) {
 	for _, s := range r.sessions {
-		if s != late && s.open && s.probedAt.Add(SilenceTimeout).Before(late.receivedAt) {
+		if s != late && s.open && s.probedAt.Add(IdleTimeout).Before(late.receivedAt) {
 			r.probeSession(s)
 		}
 	}

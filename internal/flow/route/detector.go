@@ -14,21 +14,26 @@ const (
 	responseTimeout = 300 * time.Millisecond
 	// normalDelay is the part of a message's delay that responseTimeout allows for besides.
 	normalDelay = 50 * time.Millisecond
-	// SilenceTimeout is how long an attached session of an idle node may go without a message.
-	SilenceTimeout = kv.ActiveHeartbeatInterval + responseTimeout
+	// IdleTimeout is how long an attached session of an idle node may go without a message.
+	IdleTimeout = kv.ActiveHeartbeatInterval + responseTimeout
 	// A request on a quiet session is followed by a probe, so that it need not wait for a heartbeat. That takes
-	// minProbeDelay plus twice the session's recent latency, up to maxProbeDelay: a slow session would probe for every request.
+	// minProbeDelay plus twice the session's recent latency, up to maxProbeDelay: a slow session would probe for every
+	// request.
 	minProbeDelay = 2 * normalDelay
 	maxProbeDelay = 300 * time.Millisecond
-	// suspectTimeout is how long an idle session may leave a probe unanswered before it counts as silent.
+	// A node that has lengthened its heartbeat interval gets probes later by as much, up to maxProbeExtension. It has
+	// many sessions or was late, and one slow moment would bring it a probe from each. See journal/twelve-cores.md.
+	maxProbeExtension = 400 * time.Millisecond
+	// suspectTimeout is how long an idle session may leave a probe unanswered before it counts as unresponsive.
 	suspectTimeout = 8 * time.Second
-	// silentRetention is how long a silent session may still prove to have been slow. A later message ends an outage.
-	silentRetention = 1500 * time.Millisecond
+	// unresponsiveRetention is how long an unresponsive session may still prove to have been slow. A later message ends
+	// an outage.
+	unresponsiveRetention = 1500 * time.Millisecond
 	// minStallTimeout, plus up to as much jitter, is how long a Serving node may hold a request. It is a
 	// last resort against a defect: a node that cannot answer stops being Serving long before that.
 	minStallTimeout = 3 * time.Second
-	// Each stall doubles that timeout, up to maxStallDoublings times, until a reply is prompt. If the cause is a queue that
-	// all nodes share, each copy of a request lengthens it. See journal/bug-write-burst-collapses.md.
+	// Each stall doubles that timeout, up to maxStallDoublings times, until a reply is prompt. If the cause is a queue
+	// that all nodes share, each copy of a request lengthens it. See journal/bugs/bug-write-burst-collapses.md.
 	maxStallDoublings = 3
 )
 
@@ -36,23 +41,27 @@ func (s *Session) initializeDetector() {
 	s.flow = kv.Flow{Credit: kv.MaxCredit, HeartbeatInterval: kv.ActiveHeartbeatInterval}
 	// A client has only about one sample a second, so its memory is long.
 	s.delay = peak.Estimate{HalfLife: 16 * time.Second, MaxGrowth: 400 * time.Millisecond}
-	// A sample of another node may cost a dial, so it lasts until this one is punctual again.
+	// Sampling another node may need a new connection, so otherDelay has a long half-life. It decays faster while this
+	// node's delay is normal.
 	s.otherDelay = peak.Estimate{HalfLife: 2 * time.Minute, MaxGrowth: s.delay.MaxGrowth}
 }
 
-// getMargin returns what to add to every timeout of s, which may be nil: twice the delay that the node announces or the client sees on several nodes.
-// It also grows with an incomplete message, because a link that is congested enough to prolong one stalls for whole retransmission timeouts.
+// getMargin returns what to add to every timeout of s, which may be nil: twice the delay that the node announces or the
+// client sees on several nodes. It also grows with an incomplete message, because a link that is congested enough to
+// prolong one stalls for whole retransmission timeouts.
 func (r *Router) getMargin(s *Session) time.Duration {
 	if s == nil {
 		return 0
 	}
-	return min(2*max(s.flow.Delay, s.observedDelay)+2*s.transferDuration, kv.MaxSilenceTimeout-kv.MaxHeartbeatInterval-responseTimeout)
+	return min(2*max(s.flow.Delay, s.observedDelay)+2*s.transferDuration,
+		kv.MaxSilenceTimeout-kv.MaxHeartbeatInterval-responseTimeout)
 }
 
 // HandleFlow records a session's Flow.
 func (r *Router) HandleFlow(id SessionID, flow kv.Flow) {
 	if s := r.findSession(id); s != nil {
-		flow.Credit, flow.HeartbeatInterval = min(max(flow.Credit, 1), kv.MaxCredit), min(flow.HeartbeatInterval, kv.MaxHeartbeatInterval)
+		flow.Credit, flow.HeartbeatInterval = min(max(flow.Credit, 1), kv.MaxCredit),
+			min(flow.HeartbeatInterval, kv.MaxHeartbeatInterval)
 		s.flow = flow
 	}
 }
@@ -71,13 +80,14 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 			s.latency = now.Sub(s.dialedAt) / 2
 			r.recordDelay(s, s.latency)
 		}
-	case s.silent && now.Sub(s.silentAt) >= silentRetention:
+	case s.unresponsive && now.Sub(s.unresponsiveAt) >= unresponsiveRetention:
 	case s.isProbed:
 		r.recordDelay(s, now.Sub(s.probedAt))
 	case r.isAttached(s) && s.Gateway == 0:
 		// A gateway's heartbeats are not messages of a session.
 		// A message before the heartbeat is due says nothing of its own delay. None was due while the session was idle.
-		if lateness := now.Sub(getLater(s.receivedAt, s.attachedAt)) - s.flow.HeartbeatInterval; lateness > -normalDelay/2 {
+		if lateness := now.Sub(getLater(s.receivedAt, s.attachedAt)) -
+			s.flow.HeartbeatInterval; lateness > -normalDelay/2 {
 			r.recordDelay(s, lateness)
 		}
 	}
@@ -86,17 +96,18 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 	}
 	// The margin is constant between two messages, so a deadline does not move.
 	s.observedDelay = s.getCorroboratedDelay(now)
-	s.receivedAt, s.silent, s.isProbed, s.answered = now, s.isBlocked, false, true
+	s.receivedAt, s.unresponsive, s.isProbed, s.answered = now, s.isBlocked, false, true
 	if now.Sub(s.dialedAt) > stableSessionAge {
 		r.clusters[s.Cluster].failureCount = 0
 	}
 }
 
-// HandleArrivals records when a session last received a part of any message, and of an incomplete reply. A large message delays
-// the heartbeats behind it while it is transferred and decoded, and on another session it would start again.
+// HandleArrivals records when a session last received a part of any message, and of an incomplete reply. A large
+// message delays the heartbeats behind it while it is transferred and decoded, and on another session it would start
+// again.
 func (r *Router) HandleArrivals(id SessionID, dataAt, replyFragmentAt time.Time, transferDuration time.Duration) {
 	if s := r.findSession(id); s != nil {
-		s.silent = s.isBlocked || s.silent && !dataAt.After(s.dataAt)
+		s.unresponsive = s.isBlocked || s.unresponsive && !dataAt.After(s.dataAt)
 		s.dataAt, s.replyFragmentAt, s.transferDuration = dataAt, replyFragmentAt, transferDuration
 		s.sent.recordProgress(replyFragmentAt)
 		if transferDuration > 0 {
@@ -106,7 +117,8 @@ func (r *Router) HandleArrivals(id SessionID, dataAt, replyFragmentAt time.Time,
 }
 
 func (s *Session) getProbeDelay() time.Duration {
-	return min(minProbeDelay+2*s.latency, maxProbeDelay) + 2*s.flow.Delay
+	extension := min(s.flow.HeartbeatInterval-kv.ActiveHeartbeatInterval, maxProbeExtension)
+	return min(minProbeDelay+2*s.latency, maxProbeDelay) + max(2*s.flow.Delay, extension)
 }
 
 // probeSession asks for a message, unless one is awaited already.
@@ -134,12 +146,14 @@ func (r *Router) isSuspect(s *Session) bool {
 	if a := &s.sent; s.Gateway != 0 {
 		// A ping waits in a busy gateway as a request does, and the replies show that before the gateway announces it.
 		timeout := responseTimeout + max(r.getMargin(s), 2*(s.latency-normalDelay))
-		return !a.pingedAt.IsZero() && r.hasPassed(getLater(getLater(a.pingedAt, a.waitingSince), s.receivedAt).Add(timeout))
+		return !a.pingedAt.IsZero() &&
+			r.hasPassed(getLater(getLater(a.pingedAt, a.waitingSince), s.receivedAt).Add(timeout))
 	}
 	return s.isProbed && r.hasPassed(getLater(s.probedAt, s.dataAt).Add(responseTimeout+r.getMargin(s)))
 }
 
-// isStalled does not count the time for which the oldest request of s has waited behind earlier ones that were answered.
+// isStalled does not count the time for which the oldest request of s has waited behind earlier ones that were
+// answered.
 func (r *Router) isStalled(s *Session) bool {
 	if len(s.sendTimes) == 0 {
 		return false
@@ -148,7 +162,8 @@ func (r *Router) isStalled(s *Session) bool {
 	return r.hasPassed(progressAt.Add(r.stallTimeout<<r.stallDoublings + 2*r.getMargin(s)))
 }
 
-// getOldestSendTime counts successive renewals as one request, because each may end before the stall timeout. s must hold a request.
+// getOldestSendTime counts successive renewals as one request, because each may end before the stall timeout. s must
+// hold a request.
 func (s *Session) getOldestSendTime() time.Time {
 	if !s.timedOutSentAt.IsZero() && s.timedOutSentAt.Before(s.sendTimes[0]) {
 		return s.timedOutSentAt
@@ -156,10 +171,10 @@ func (s *Session) getOldestSendTime() time.Time {
 	return s.sendTimes[0]
 }
 
-// detectFailures probes the quiet sessions that hold a request, and marks the silent ones.
+// detectFailures probes the quiet sessions that hold a request, and marks the unresponsive ones.
 func (r *Router) detectFailures() {
 	for _, s := range r.sessions {
-		if !s.open || s.silent && !s.isBlocked {
+		if !s.open || s.unresponsive && !s.isBlocked {
 			continue
 		}
 		margin, wasBlocked := r.getMargin(s), s.isBlocked
@@ -167,11 +182,13 @@ func (r *Router) detectFailures() {
 		if wasBlocked && s.isBlocked {
 			continue
 		}
-		s.silent = false
+		s.unresponsive = false
 		if len(s.sendTimes) > 0 && !s.isProbed {
 			// After an answered probe, punctual heartbeats are nearly as frequent as further probes would be.
-			if (s.probedAt.Before(s.sendTimes[0]) || s.isLateAlone()) && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(s.getProbeDelay())) ||
-				!r.isAttached(s) && s.Gateway == 0 && r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(s.flow.HeartbeatInterval+margin)) {
+			if (s.probedAt.Before(s.sendTimes[0]) || s.isLateAlone()) &&
+				r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(s.getProbeDelay())) ||
+				!r.isAttached(s) && s.Gateway == 0 &&
+					r.hasPassed(getLater(s.sendTimes[0], s.receivedAt).Add(s.flow.HeartbeatInterval+margin)) {
 				r.checkSession(s)
 			}
 		}
@@ -181,29 +198,33 @@ func (r *Router) detectFailures() {
 		var deadline time.Time
 		switch {
 		case r.isAttached(s):
-			deadline = getLater(getLater(s.receivedAt, s.dataAt), s.attachedAt).Add(s.flow.HeartbeatInterval + responseTimeout)
+			deadline = getLater(getLater(s.receivedAt, s.dataAt),
+				s.attachedAt).Add(s.flow.HeartbeatInterval + responseTimeout)
 		case s.isProbed:
-			// A move to the cluster of a suspect session waits until that is replaced, which must not take IdleInterval.
+			// A move to the cluster of a suspect session waits until that is replaced, which must not take
+			// IdleInterval.
 			deadline = getLater(s.probedAt, s.dataAt).Add(suspectTimeout)
 		default:
 			deadline = getLater(s.receivedAt, s.dataAt).Add(IdleInterval + kv.IdleHeartbeatInterval + responseTimeout)
 		}
 		if s.isBlocked || r.hasPassed(deadline.Add(margin)) {
-			if s.silent, s.silentAt = true, r.now; r.isAttached(s) && !s.isBlocked {
-				r.markSparesSilent(s)
+			s.unresponsive, s.unresponsiveAt = true, r.now
+			if r.isAttached(s) && !s.isBlocked {
+				r.markSecondariesUnresponsive(s)
 			}
 		}
 	}
 }
 
-// markSparesSilent keeps the watches of failed from waiting for a second timeout on another session to the same node.
-// Such a session is silent until it answers a probe, unless it has received data since the missed heartbeat was due.
-func (r *Router) markSparesSilent(failed *Session) {
+// markSecondariesUnresponsive keeps the watches of failed from waiting for a second timeout on another session to the
+// same node. Such a session is unresponsive until it answers a probe, unless it has received data since the missed
+// heartbeat was due.
+func (r *Router) markSecondariesUnresponsive(failed *Session) {
 	dueAt := getLater(getLater(failed.receivedAt, failed.dataAt), failed.attachedAt).Add(failed.flow.HeartbeatInterval)
 	for _, s := range r.sessions {
-		isSpare := s.open && !r.isAttached(s) && s.Cluster == failed.Cluster && s.Endpoint == failed.Endpoint
-		if isSpare && !s.silent && !getLater(s.receivedAt, s.dataAt).After(dueAt) {
-			s.silent, s.silentAt = true, r.now
+		isSecondary := s.open && !r.isAttached(s) && s.Cluster == failed.Cluster && s.Endpoint == failed.Endpoint
+		if isSecondary && !s.unresponsive && !getLater(s.receivedAt, s.dataAt).After(dueAt) {
+			s.unresponsive, s.unresponsiveAt = true, r.now
 			r.probeSession(s)
 		}
 	}

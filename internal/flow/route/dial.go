@@ -24,7 +24,8 @@ const (
 	minRedialDelay       = 200 * time.Millisecond
 	maxUrgentBackoff     = time.Second
 	maxBackgroundBackoff = 8 * time.Second
-	// maxReturnBackoff replaces it while the assigned cluster refuses dials. With its jitter it stays within returnDelayJitter.
+	// maxReturnBackoff replaces it while the assigned cluster refuses dials. With its jitter it stays within
+	// returnDelayJitter.
 	maxReturnBackoff = returnDelayJitter * 4 / 5
 	// urgentDialCount is how many dials look urgently for a Serving node in a cluster that answers.
 	urgentDialCount = 2
@@ -32,8 +33,8 @@ const (
 	backoffMemory = 2 * maxBackgroundBackoff
 	// stableSessionAge is the age at which a session resets its cluster's failure count.
 	stableSessionAge = time.Second
-	// spareRetention is how long a session stays open after its last use.
-	spareRetention = 5 * time.Second
+	// secondaryRetention is how long a session stays open after its last use.
+	secondaryRetention = 5 * time.Second
 )
 
 // demand is how much the client needs another session on a cluster.
@@ -51,7 +52,8 @@ type cluster struct {
 	listing
 	// name is empty until a node of the cluster sends a Notice, or a topology lists it.
 	name kv.ClusterName
-	// epoch is the kv.Notice.ClusterEpoch of its latest Notice with data. isStandalone is true if that had an assignment and no link.
+	// epoch is the kv.Notice.ClusterEpoch of its latest Notice with data. isStandalone is true if that had an
+	// assignment and no link.
 	epoch        uint64
 	isStandalone bool
 	// isCompared is true once a Notice has shown the cluster's data, or that it has none.
@@ -74,7 +76,8 @@ type cluster struct {
 	jitter float64
 	// margin is added to it.
 	margin time.Duration
-	// rebalanceAt is when to dial the preferred node, or zero. rebalanceID is the session of that dial until it is adopted.
+	// rebalanceAt is when to dial the preferred node, or zero. rebalanceID is the session of that dial until it is
+	// adopted.
 	rebalanceAt time.Time
 	rebalanceID SessionID
 }
@@ -143,7 +146,8 @@ func (r *Router) recordFailure(index int) {
 
 func (r *Router) canDial(index int) bool {
 	g := &r.gateways
-	return (!g.isInUse || g.current != nil && !g.current.isSilent) && !r.clusters[index].isExcluded
+	return (!g.isInUse || g.current != nil && !g.current.isUnresponsive && !g.isAwaitingStandby()) &&
+		!r.clusters[index].isExcluded
 }
 
 func (r *Router) getDemand(index int) demand {
@@ -185,17 +189,20 @@ func (r *Router) getFailoverDemand(index int) demand {
 	case r.needsIdleSession(index) && best == nil && r.getHealth(r.active) < healthServing:
 		// The idle session is not open yet, and this cluster may be the only one that can answer.
 		return demandUrgent
-	case r.needsIdleSession(index) && (best == nil || best.silent) && r.hasPassed(r.idleDialAt):
+	case r.needsIdleSession(index) && (best == nil || best.unresponsive) && r.hasPassed(r.idleDialAt):
 		return demandBackground
 	}
 	return demandNone
 }
 
 // hasOutlastedElection reports whether a request has waited on s for as long as an election takes, and no other node
-// of its cluster has answered a dial. An isolated node says late that it is not Serving, and the two waits must not add up.
+// of its cluster has answered a dial. An isolated node says late that it is not Serving, and the two waits must not add
+// up.
 func (r *Router) hasOutlastedElection(s *Session) bool {
 	if len(s.sendTimes) == 0 || s.Notice.Disconnected ||
-		slices.ContainsFunc(r.sessions, func(other *Session) bool { return other != s && other.Cluster == s.Cluster && other.open }) {
+		slices.ContainsFunc(r.sessions, func(other *Session) bool {
+			return other != s && other.Cluster == s.Cluster && other.open
+		}) {
 		return false
 	}
 	return r.hasPassed(s.sendTimes[0].Add(maxElectionWait))
@@ -216,7 +223,8 @@ func (r *Router) maintainCluster(index int) {
 	level := r.getDemand(index)
 	r.closeSurplus(index, level)
 	c := &r.clusters[index]
-	if best, bestHealth := r.findBest(index); best != nil && !best.silent && !best.Notice.Serving && bestHealth < healthElecting && c.dialCount > urgentDialCount {
+	if best, bestHealth := r.findBest(index); best != nil && !best.unresponsive && !best.Notice.Serving &&
+		bestHealth < healthElecting && c.dialCount > urgentDialCount {
 		// The whole cluster is probably not Serving, and the open session will announce its recovery.
 		level = min(level, demandBackground)
 	}
@@ -253,7 +261,9 @@ func (r *Router) dialEndpoint(index, endpoint int) SessionID {
 	if c.unansweredAt.IsZero() {
 		c.unansweredAt = r.now
 	}
-	s := &Session{ID: r.lastID, Cluster: index, Endpoint: endpoint, Gateway: r.gateways.getPath(), dialedAt: r.now, usedAt: r.now}
+	s := &Session{
+		ID: r.lastID, Cluster: index, Endpoint: endpoint, Gateway: r.gateways.getPath(), dialedAt: r.now, usedAt: r.now,
+	}
 	s.initializeDetector()
 	for _, other := range r.sessions {
 		if other.Cluster != index || other.Endpoint != endpoint {
@@ -270,7 +280,8 @@ func (r *Router) closeSurplus(index int, level demand) {
 	// A cluster without data is a target that awaits its seed. Keeping the session of
 	// the client's first dial saves a second handshake then; see journal/tls.md.
 	retained, retainedHealth := r.findBest(index)
-	isAwaitingSeed := retainedHealth == healthUnusable && retained != nil && r.gateways.isOnPath(retained) && !r.clusters[index].isDormant
+	isAwaitingSeed := retainedHealth == healthUnusable && retained != nil && r.gateways.isOnPath(retained) &&
+		!r.clusters[index].isDormant
 	if !r.isAssigned(index) && !r.needsIdleSession(index) && r.degradedAt.IsZero() && !isAwaitingSeed {
 		retained = nil
 	}
@@ -283,11 +294,12 @@ func (r *Router) closeSurplus(index int, level demand) {
 		var isSurplus bool
 		switch {
 		case !s.open:
-			isSurplus = level == demandNone && !mayBeEmpty && s.ID != r.clusters[index].rebalanceID || r.hasPassed(s.dialedAt.Add(dialTimeout))
-		case s.silent:
-			isSurplus = r.hasPassed(s.silentAt.Add(silentRetention))
+			isSurplus = level == demandNone && !mayBeEmpty && s.ID != r.clusters[index].rebalanceID ||
+				r.hasPassed(s.dialedAt.Add(dialTimeout))
+		case s.unresponsive:
+			isSurplus = r.hasPassed(s.unresponsiveAt.Add(unresponsiveRetention))
 		default:
-			isSurplus = s != retained && len(s.sendTimes) == 0 && r.hasPassed(s.usedAt.Add(spareRetention))
+			isSurplus = s != retained && len(s.sendTimes) == 0 && r.hasPassed(s.usedAt.Add(secondaryRetention))
 		}
 		if isSurplus {
 			r.closeSession(s)
@@ -323,7 +335,7 @@ func (r *Router) chooseEndpoint(index int) (endpoint int, found bool) {
 	for range c.order {
 		endpoint, c.next = c.order[c.next], (c.next+1)%len(c.order)
 		if !slices.ContainsFunc(r.sessions, func(s *Session) bool {
-			return s.Cluster == index && s.Endpoint == endpoint && !s.silent && r.gateways.isOnPath(s)
+			return s.Cluster == index && s.Endpoint == endpoint && !s.unresponsive && r.gateways.isOnPath(s)
 		}) {
 			return endpoint, true
 		}

@@ -9,8 +9,9 @@ func (s *Session) recordDisconnection(now time.Time, isDisconnected bool) {
 	}
 }
 
-// detectFallback ends the election timeout of a Disconnected active session once another session is known to be Serving.
-// An idle session's Notice may be seconds old, and in sync mode a cut link stops both clusters, so it is probed first.
+// detectFallback ends the election timeout of a Disconnected active session once another session is known to be
+// Serving. An idle session's Notice may be seconds old, and in sync mode a cut link stops both clusters, so it is
+// probed first.
 func (r *Router) detectFallback() {
 	active := r.active
 	if active == nil || !active.Notice.Disconnected || active.hasFallback {
@@ -21,7 +22,8 @@ func (r *Router) detectFallback() {
 		case s == active || !s.open || !s.Notice.Serving:
 		case !s.receivedAt.Before(active.disconnectedAt):
 			// The jitter spreads the attaches, and limits them if the cause was a long election on the other cluster.
-			if r.getHealth(s) == healthServing && r.hasPassed(active.disconnectedAt.Add(r.electionTimeout-minElectionTimeout)) {
+			if r.getHealth(s) == healthServing &&
+				r.hasPassed(active.disconnectedAt.Add(r.electionTimeout-minElectionTimeout)) {
 				active.hasFallback = true
 			}
 		default:

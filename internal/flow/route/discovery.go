@@ -106,7 +106,7 @@ func (r *Router) followTopology() {
 		r.listClusters(topology)
 	}
 	for _, s := range r.sessions {
-		if s.open && !s.silent {
+		if s.open && !s.unresponsive {
 			r.recordAnswer(s)
 		}
 	}
@@ -163,7 +163,9 @@ func (r *Router) findListing(listed *kv.ClusterTopology) int {
 			return false
 		}
 		return c.listedName == listed.Name || c.isConfigured &&
-			slices.ContainsFunc(listed.Nodes, func(node kv.Server) bool { return c.endpoints.containsAddress(node.Address) })
+			slices.ContainsFunc(listed.Nodes, func(node kv.Server) bool {
+				return c.endpoints.containsAddress(node.Address)
+			})
 	})
 }
 
@@ -180,7 +182,8 @@ func (r *Router) allocateListing() int {
 	reused := -1
 	for index := range r.clusters {
 		c := &r.clusters[index]
-		if !c.isConfigured && !c.isListed && !r.hasSession(index) && (reused < 0 || c.epoch < r.clusters[reused].epoch) {
+		if !c.isConfigured && !c.isListed && !r.hasSession(index) &&
+			(reused < 0 || c.epoch < r.clusters[reused].epoch) {
 			reused = index
 		}
 	}
@@ -202,7 +205,9 @@ func (r *Router) listCluster(index int, listed *kv.ClusterTopology) {
 	c.isListed, c.listedName = true, listed.Name
 	c.endpoints.setListed(listed.ListAddresses(), r.random)
 	isViaGateway := r.gateways.isInUse
-	c.order = c.endpoints.appendIDs(c.order[:0], func(e endpoint) bool { return e.isListed || e.isCurrent() && !isViaGateway })
+	c.order = c.endpoints.appendIDs(c.order[:0], func(e endpoint) bool {
+		return e.isListed || e.isCurrent() && !isViaGateway
+	})
 	c.next %= len(c.order)
 }
 

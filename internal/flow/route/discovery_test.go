@@ -14,13 +14,16 @@ func (m *siteModel) runMigration(source, target *modelCluster, idleTimeout time.
 	m.t.Helper()
 	m.beginMigration(source, target)
 	m.runUntil(idleTimeout, "the target has a session", func() bool {
-		return slices.ContainsFunc(m.sessions, func(s *modelSession) bool { return s.notice != nil && s.notice.Cluster == target.name })
+		return slices.ContainsFunc(m.sessions, func(s *modelSession) bool {
+			return s.notice != nil && s.notice.Cluster == target.name
+		})
 	})
 	m.assignCluster(target)
 	m.runUntil(10*tickInterval, "the target serves", func() bool { return m.isServedBy(target) })
 	m.retireCluster(source, target)
-	m.runFor(dialTimeout + spareRetention)
-	m.requireTrue(len(m.sessions) == 1 && m.isServedBy(target), "the client has %d sessions after the retire", len(m.sessions))
+	m.runFor(dialTimeout + secondaryRetention)
+	m.requireTrue(len(m.sessions) == 1 && m.isServedBy(target), "the client has %d sessions after the retire",
+		len(m.sessions))
 }
 
 func TestClientThatListsOnlyTheSourceFollowsManyMigrations(t *testing.T) {
@@ -39,8 +42,8 @@ func TestClientThatListsOnlyTheSourceFollowsManyMigrations(t *testing.T) {
 			m.runMigration(source, target, 2*aliasTimeout)
 			source = target
 		}
-		m.requireTrue(m.maxLatency <= tickInterval && m.gatewayDialCount == 0 && (len(m.gateways) == 0 || len(m.directDials) == 0),
-			"the counts are %+v", m.modelCounts)
+		m.requireTrue(m.maxLatency <= tickInterval && m.gatewayDialCount == 0 &&
+			(len(m.gateways) == 0 || len(m.directDials) == 0), "the counts are %+v", m.modelCounts)
 	}
 }
 
@@ -109,7 +112,8 @@ func TestStaleClusterGetsNoRequest(t *testing.T) {
 		second.isDown, second.staleNotice, second.staleTopology = false, &secondNotice, secondTopology
 		if seed%2 == 0 {
 			// It was erased and initialized again, and has a later topology.
-			first.staleNotice.Keyspace, first.staleTopology = modelKeyspace+1, &kv.Topology{Version: 1 << 40, Keyspace: modelKeyspace + 1}
+			first.staleNotice.Keyspace, first.staleTopology = modelKeyspace+1,
+				&kv.Topology{Version: 1 << 40, Keyspace: modelKeyspace + 1}
 			m.router.HandleTopology(m.now, first.staleTopology)
 		}
 		third.isDown = true

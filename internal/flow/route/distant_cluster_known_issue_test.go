@@ -7,7 +7,8 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// Only a client without a pinned keyspace is affected. See journal/bug-distant-target-is-ignored.md. TestStartComparesADistantCluster covers a shorter round trip.
+// Only a client without a pinned keyspace is affected. See journal/bugs/bug-distant-target-is-ignored.md.
+// TestStartComparesADistantCluster covers a shorter round trip.
 func TestKnownIssueStartIgnoresAClusterOver500MillisecondsAway(t *testing.T) {
 	const roundTrip = 700 * time.Millisecond
 	s := newSimulation(t, 1)

@@ -14,7 +14,9 @@ func TestClientLeavesASlowNodeAndReturnsOnlyOnceItMay(t *testing.T) {
 		slow := s.getActiveNode()
 		slow.flow, slow.isStuck = leavingFlow, true
 		s.startRequest()
-		elapsed := s.runUntil(time.Second, "the request and the watches have moved", func() bool { return s.getActiveNode() != slow && len(s.requests) == 0 })
+		elapsed := s.runUntil(time.Second, "the request and the watches have moved", func() bool {
+			return s.getActiveNode() != slow && len(s.requests) == 0
+		})
 		s.runFor(time.Minute)
 		s.requireTrue(s.isServedBy(0) && s.attachCount == 1, "%d attaches while the node was slow", s.attachCount)
 		*slow = simulatedNode{}
@@ -38,7 +40,9 @@ func TestClientStaysIfEveryNodeAsksItToLeave(t *testing.T) {
 func TestAnnouncedDelayPreventsEveryReaction(t *testing.T) {
 	const requestCount = 30
 	result := runFleet(t, true, func(s *simulation) time.Duration {
-		node := simulatedNode{flow: kv.Flow{Credit: 1, HeartbeatInterval: kv.MaxHeartbeatInterval, Delay: 1600 * time.Millisecond}}
+		node := simulatedNode{
+			flow: kv.Flow{Credit: 1, HeartbeatInterval: kv.MaxHeartbeatInterval, Delay: 1600 * time.Millisecond},
+		}
 		s.setCluster(0, node)
 		s.getActiveNode().flow.HeartbeatInterval = kv.ActiveHeartbeatInterval
 		s.runFor(time.Second)
@@ -76,7 +80,9 @@ func TestRequestLeavesAServingNodeThatNeverAnswers(t *testing.T) {
 		runFleet(t, linked, func(s *simulation) time.Duration {
 			s.getActiveNode().isStuck = true
 			s.startRequest()
-			return s.runUntil(2*minStallTimeout+10*tickInterval, "the request is answered", func() bool { return len(s.requests) == 0 })
+			return s.runUntil(2*minStallTimeout+10*tickInterval, "the request is answered", func() bool {
+				return len(s.requests) == 0
+			})
 		})
 	}
 }
@@ -88,6 +94,40 @@ func TestLostDialsAreRepeatedWithoutBackoff(t *testing.T) {
 			s.nodes[0][endpoint].paused = true
 		}
 		s.startRequest()
-		return s.runUntil(1500*time.Millisecond, "the fourth dial has answered the request", func() bool { return len(s.requests) == 0 })
+		return s.runUntil(1500*time.Millisecond, "the fourth dial has answered the request", func() bool {
+			return len(s.requests) == 0
+		})
 	})
+}
+
+func TestProbeFollowsALongerHeartbeatIntervalUpToALimit(t *testing.T) {
+	const ms = time.Millisecond
+	for interval, expected := range map[time.Duration]time.Duration{
+		600 * ms: 100 * ms, 800 * ms: 300 * ms, 2000 * ms: 500 * ms,
+	} {
+		s := startSimulation(t, 1, false)
+		// A simulated node uses a new interval before it announces it.
+		for current := kv.ActiveHeartbeatInterval; current <= interval; current += 20 * ms {
+			s.setCluster(0, simulatedNode{flow: kv.Flow{Credit: 2, HeartbeatInterval: current}})
+			s.runFor(2 * current)
+		}
+		s.getActiveNode().paused = true
+		s.startRequest()
+		elapsed := s.runUntil(time.Second, "the session is probed", func() bool { return s.probeCount > 0 })
+		s.requireTrue((elapsed-expected).Abs() <= 4*tickInterval,
+			"with heartbeats each %v the probe came after %v, expected %v", interval, elapsed, expected)
+	}
+}
+
+func TestIdleSessionIsNotDialedWhileTheNodeAnnouncesADelay(t *testing.T) {
+	s := startSimulation(t, 1, false)
+	flow := kv.Flow{Credit: 2, HeartbeatInterval: kv.ActiveHeartbeatInterval, Delay: 100 * time.Millisecond}
+	s.setCluster(0, simulatedNode{flow: flow})
+	s.runFor(10 * time.Second)
+	s.linked = true
+	s.runFor(3 * idleDialJitter)
+	s.requireTrue(s.dialCount == 0, "%d dials during the delay, expected 0", s.dialCount)
+	flow.Delay = 0
+	s.setCluster(0, simulatedNode{flow: flow})
+	s.runUntil(idleDialJitter+time.Second, "the idle session is dialed", func() bool { return s.dialCount == 1 })
 }

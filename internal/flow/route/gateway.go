@@ -24,7 +24,7 @@ type GatewayID uint64
 type GatewayState struct {
 	// Topology is not nil, and lists the nodes to which the gateway carries sessions.
 	Topology *kv.Topology
-	// HeartbeatInterval is the longest silence of the connection. Delay is how late its frames may be.
+	// HeartbeatInterval is the longest idle time of the connection. Delay is how late its frames may be.
 	HeartbeatInterval, Delay time.Duration
 	// IsCutOff means that the gateway reaches no serving node, and ShouldLeave that it is shutting down.
 	IsCutOff, ShouldLeave bool
@@ -40,9 +40,10 @@ type gatewayConnection struct {
 	// isConnected is true once the host has accepted the connection, and isOpen once state is set.
 	isConnected, isOpen bool
 	// isTrial is true until the connection first becomes current.
-	isTrial, isSilent, wasStandby bool
-	dialedAt, arrivedAt           time.Time
-	// isAbandoned is true if another gateway has replaced it for being silent or slow. A late answer does not undo that.
+	isTrial, isUnresponsive, wasStandby bool
+	dialedAt, arrivedAt                 time.Time
+	// isAbandoned is true if another gateway has replaced it for being unresponsive or slow. A late answer does not
+	// undo that.
 	isAbandoned bool
 	// answeredAt is when the first state arrived, or zero.
 	answeredAt time.Time
@@ -50,7 +51,7 @@ type gatewayConnection struct {
 
 // isLive accepts nil, as does isHealthy.
 func (c *gatewayConnection) isLive() bool {
-	return c != nil && c.isOpen && !c.isSilent && !c.state.ShouldLeave
+	return c != nil && c.isOpen && !c.isUnresponsive && !c.state.ShouldLeave
 }
 
 func (c *gatewayConnection) isHealthy() bool { return c.isLive() && !c.state.IsCutOff }
@@ -86,7 +87,9 @@ func (g *gatewayRoute) updateOrder() {
 	isAliased := !slices.ContainsFunc(g.endpoints.all, func(e endpoint) bool { return e.isConfigured && e.wasListed })
 	g.order = g.endpoints.appendIDs(g.order[:0], func(e endpoint) bool { return isAliased && e.isConfigured })
 	g.aliasCount = len(g.order)
-	g.order = g.endpoints.appendIDs(g.order, func(e endpoint) bool { return e.isCurrent() && (!isAliased || !e.isConfigured) })
+	g.order = g.endpoints.appendIDs(g.order, func(e endpoint) bool {
+		return e.isCurrent() && (!isAliased || !e.isConfigured)
+	})
 	g.currentCount = len(g.order)
 	g.order = g.endpoints.appendIDs(g.order, func(e endpoint) bool { return !e.isCurrent() })
 }
@@ -151,7 +154,8 @@ func (r *Router) HandleGatewayState(now time.Time, id GatewayID, state GatewaySt
 	}
 	state.HeartbeatInterval = min(state.HeartbeatInterval, kv.MaxHeartbeatInterval)
 	c.state, c.arrivedAt, c.isConnected = state, now, true
-	if c.isOpen = c.isOpen || !c.wasStandby; c.answeredAt.IsZero() {
+	c.isOpen = c.isOpen || !c.wasStandby
+	if c.answeredAt.IsZero() {
 		c.answeredAt = now
 	}
 }
@@ -200,7 +204,7 @@ func (r *Router) maintainPath() {
 	if len(g.order) == 0 && len(g.connections) == 0 && !g.isInUse && g.standby == (standbyRoute{}) {
 		return
 	}
-	r.detectSilentGateways()
+	r.detectUnresponsiveGateways()
 	r.openActivatedStandby()
 	r.adoptTrial()
 	r.returnToActivePath()
@@ -215,17 +219,19 @@ func (r *Router) maintainPath() {
 	r.maintainStandby()
 }
 
-// detectSilentGateways also marks the sessions of such a gateway, so that the watches wait for no second timeout
+// detectUnresponsiveGateways also marks the sessions of such a gateway, so that the watches wait for no second timeout
 // on another of them. Its next message ends that.
-func (r *Router) detectSilentGateways() {
+func (r *Router) detectUnresponsiveGateways() {
 	isDegraded := r.getHealth(r.active) < healthElecting
 	for _, c := range r.gateways.connections {
 		margin := max(r.getMargin(r.active), min(2*c.state.Delay, kv.MaxSilenceTimeout))
-		c.isSilent = c.isOpen && (slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Gateway == c.id && (s.isBlocked || r.isSuspect(s)) }) ||
+		c.isUnresponsive = c.isOpen && (slices.ContainsFunc(r.sessions, func(s *Session) bool {
+			return s.Gateway == c.id && (s.isBlocked || r.isSuspect(s) || r.isDelayedBy(c, s))
+		}) ||
 			isDegraded && r.hasPassed(c.arrivedAt.Add(c.state.HeartbeatInterval+responseTimeout+margin)))
 		for _, s := range r.sessions {
-			if c.isSilent && s.Gateway == c.id && s.open && !s.silent {
-				s.silent, s.silentAt = true, r.now
+			if c.isUnresponsive && s.Gateway == c.id && s.open && !s.unresponsive {
+				s.unresponsive, s.unresponsiveAt = true, r.now
 			}
 		}
 	}
@@ -257,7 +263,8 @@ func (r *Router) returnToActivePath() {
 	}
 	previous := g.findConnection(active.Gateway)
 	if previous != nil && !previous.isHealthy() || slices.ContainsFunc(r.sessions, func(s *Session) bool {
-		return g.isOnPath(s) && r.getHealth(s) == healthServing && (s.Cluster == active.Cluster || r.isAssigned(s.Cluster))
+		return g.isOnPath(s) && r.getHealth(s) == healthServing &&
+			(s.Cluster == active.Cluster || r.isAssigned(s.Cluster))
 	}) {
 		return
 	}
@@ -274,7 +281,7 @@ func (r *Router) setPath(c *gatewayConnection) {
 	g.isInUse, g.switchedAt = c != nil, r.now
 	if c != nil {
 		if previous := g.current; previous != nil {
-			previous.isAbandoned = previous.isSilent || previous.state.ShouldMove
+			previous.isAbandoned = previous.isUnresponsive || previous.state.ShouldMove
 		}
 		g.current, c.isTrial, c.isAbandoned = c, false, false
 	}
@@ -362,7 +369,9 @@ func (r *Router) startGatewayDial(endpoint int, isStandby bool) *gatewayConnecti
 
 func (r *Router) closeSurplusGateways() {
 	for _, c := range slices.Backward(r.gateways.connections) {
-		isUsed := c == r.gateways.current || slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Gateway == c.id })
+		isUsed := c == r.gateways.current || slices.ContainsFunc(r.sessions, func(s *Session) bool {
+			return s.Gateway == c.id
+		})
 		if c.isOpen && !isUsed && c.isTrial && c.state.IsSlow {
 			r.cancelGatewayDial(c)
 		} else if c.isOpen && !isUsed || !c.isOpen && r.hasPassed(c.dialedAt.Add(dialTimeout)) {
@@ -385,7 +394,8 @@ func (r *Router) needsSessionOnPath(index int) bool {
 		return false
 	}
 	best, bestHealth := r.findBest(index)
-	if best == nil || r.gateways.isOnPath(best) || best != r.active && !r.isAssigned(index) && !r.needsIdleSession(index) {
+	if best == nil || r.gateways.isOnPath(best) || best != r.active && !r.isAssigned(index) &&
+		!r.needsIdleSession(index) {
 		return false
 	}
 	return r.findSessionOnPath(index, bestHealth) == nil

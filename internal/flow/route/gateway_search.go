@@ -7,7 +7,8 @@ import (
 
 const (
 	// A client that has no usable session looks for another path after unservedTimeout, which outlasts an election, or
-	// once its gateway has left a session unanswered for openTimeout. A gateway refuses a silent node before that.
+	// once its gateway has left a session unanswered for openTimeout. A gateway refuses an unresponsive node before
+	// that.
 	unservedTimeout = 1500 * time.Millisecond
 	openTimeout     = 700 * time.Millisecond
 	// acceptedDialInterval follows a dial that a gateway's host has accepted.
@@ -19,7 +20,7 @@ const (
 	// node then take directSpacing each, which is about the CPU time of that node's handshake.
 	directTimeout = 1500 * time.Millisecond
 	directDelay   = 400 * time.Millisecond
-	// cutOffDelay is the time that a gateway takes to detect silent nodes.
+	// cutOffDelay is the time that a gateway takes to detect unresponsive nodes.
 	cutOffDelay     = 400 * time.Millisecond
 	directSpacing   = 250 * time.Microsecond
 	maxDirectSpread = 16 * time.Second
@@ -35,8 +36,8 @@ const (
 // gatewaySearch lasts from the failure of a path until another provides a session.
 type gatewaySearch struct {
 	startedAt time.Time
-	// followsSilence is true if the current gateway was silent at startedAt.
-	followsSilence bool
+	// followsIdleTime is true if the current gateway was unresponsive at startedAt.
+	followsIdleTime bool
 	// dialedAt is the time of the latest dial, or for the first that at which it is due. jitter is in [0, 1).
 	dialedAt time.Time
 	jitter   float64
@@ -91,6 +92,10 @@ func (r *Router) needsOtherPath() bool {
 	if g.unservedAt.IsZero() {
 		return false
 	}
+	// The watches must be attached again anyway, and a slow gateway may be why they lost their session.
+	if g.isInUse && g.current.state.IsSlow && r.active == nil {
+		return true
+	}
 	margin := r.getMargin(r.active)
 	return g.search.isRunning() || r.hasPassed(g.unservedAt.Add(unservedTimeout+margin)) ||
 		slices.ContainsFunc(r.sessions, func(s *Session) bool {
@@ -101,7 +106,8 @@ func (r *Router) needsOtherPath() bool {
 func (r *Router) searchPath() {
 	g, search := &r.gateways, &r.gateways.search
 	if !search.isRunning() {
-		search.startedAt, search.dialedAt, search.followsSilence = r.now, r.now, g.current != nil && g.current.isSilent
+		search.startedAt, search.dialedAt, search.followsIdleTime = r.now, r.now, g.current != nil &&
+			g.current.isUnresponsive
 		if g.current.isLive() && g.standby.ready == nil {
 			search.dialedAt = r.now.Add(r.drawJitter(r.getSpread(directSpacing, maxCutOffJitter)))
 		}
@@ -131,8 +137,8 @@ func (r *Router) scheduleDirectPath() {
 	delay := directTimeout
 	switch c := g.current; {
 	case c == nil:
-	case c.isSilent:
-		delay -= min(max(r.now.Sub(c.arrivedAt), pingDelay), SilenceTimeout)
+	case c.isUnresponsive:
+		delay -= min(max(r.now.Sub(c.arrivedAt), pingDelay), IdleTimeout)
 	case c.state.ShouldLeave:
 		delay = drainedDirectDelay
 	case c.state.IsCutOff && len(g.order) > 1:
@@ -154,7 +160,7 @@ func (r *Router) hasDirectPathFailed() bool {
 	return r.hasPassed(r.gateways.switchedAt.Add(timeout))
 }
 
-// haveAllFailed reports whether every gateway has refused a dial, is silent or is shutting down.
+// haveAllFailed reports whether every gateway has refused a dial, is unresponsive or is shutting down.
 func (g *gatewayRoute) haveAllFailed() bool {
 	if g.current.isLive() {
 		return false
@@ -203,12 +209,12 @@ func (g *gatewayRoute) listPendingDials() []*gatewayConnection {
 	return slices.DeleteFunc(slices.Clone(g.connections), func(c *gatewayConnection) bool { return c.isOpen })
 }
 
-// dialIfUnconnected gives a gateway with a silent connection another once the others have had one,
+// dialIfUnconnected gives a gateway with an unresponsive connection another once the others have had one,
 // because the fault may be that of the network.
 func (r *Router) dialIfUnconnected(endpoint int) (hasDialed bool) {
 	g, search := &r.gateways, &r.gateways.search
 	if slices.ContainsFunc(g.connections, func(c *gatewayConnection) bool {
-		return c.endpoint == endpoint && (!c.isSilent || search.dialCount < len(g.order)-1)
+		return c.endpoint == endpoint && (!c.isUnresponsive || search.dialCount < len(g.order)-1)
 	}) {
 		return false
 	}
@@ -239,7 +245,7 @@ func (r *Router) dialNextGateway() {
 	search.dialedAt, search.jitter, search.hasFailed = r.now, r.random.Float64(), false
 }
 
-// endSearch keeps a pending dial if the client is served directly, or by the gateway that was silent.
+// endSearch keeps a pending dial if the client is served directly, or by the gateway that was unresponsive.
 func (r *Router) endSearch() {
 	g := &r.gateways
 	if !g.isInUse && g.unservedAt.IsZero() {
@@ -250,7 +256,7 @@ func (r *Router) endSearch() {
 		// A gateway that answers late, again and again, would otherwise end each handshake with the next one.
 		hasKeptGateway := g.switchedAt.Before(g.search.startedAt)
 		for _, c := range g.listPendingDials() {
-			if g.isInUse && (c.wasStandby || !c.isConnected || !hasKeptGateway || !g.search.followsSilence) {
+			if g.isInUse && (c.wasStandby || !c.isConnected || !hasKeptGateway || !g.search.followsIdleTime) {
 				r.cancelGatewayDial(c)
 			}
 		}

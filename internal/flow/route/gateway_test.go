@@ -24,7 +24,7 @@ func startGatewayClient(t *testing.T, seed uint64, gatewayCount int, isLinked bo
 	}
 	m.startClient(slices.Sorted(maps.Keys(m.gateways)))
 	m.isIdle = true
-	m.runFor(2*spareRetention + time.Duration(seed%60)*tickInterval)
+	m.runFor(2*secondaryRetention + time.Duration(seed%60)*tickInterval)
 	m.requireTrue(m.isServedBy(m.clusters[0]) && m.gatewayDialCount == 1 && len(m.directDials) == 0,
 		"the start has counts %+v, expected one dial of a gateway", m.modelCounts)
 	m.modelCounts, m.isIdle = modelCounts{}, false
@@ -48,7 +48,8 @@ func TestClientLeavesAFailedGatewayWithinTheWriteBound(t *testing.T) {
 				*m.gateways[failed] = listGatewayFaults(m.now)[name]
 				m.runFor(4 * time.Second)
 				m.requireTrue(m.isServedBy(m.clusters[0]) && m.getActiveGateway() != failed && m.attachCount == 1,
-					"%s, 1 of %d: the client is on %q with counts %+v", name, gatewayCount, m.getActiveGateway(), m.modelCounts)
+					"%s, 1 of %d: the client is on %q with counts %+v", name, gatewayCount, m.getActiveGateway(),
+					m.modelCounts)
 				m.requireTrue(gatewayCount == 1 || len(m.directDials) == 0 && m.gatewayDialCount <= 2,
 					"%s, 1 of %d: the counts are %+v, expected no direct dial", name, gatewayCount, m.modelCounts)
 				maxLatency = max(maxLatency, m.maxLatency)
@@ -69,7 +70,8 @@ func TestClientWorksDirectlyWithoutGatewaysAndReturns(t *testing.T) {
 				*g = listGatewayFaults(m.now)[name]
 			}
 			m.runFor(time.Minute)
-			m.requireTrue(m.isServedBy(m.clusters[0]) && m.getActiveGateway() == "" && m.maxLatency <= maxFaultWait && m.attachCount == 1,
+			m.requireTrue(m.isServedBy(m.clusters[0]) && m.getActiveGateway() == "" && m.maxLatency <= maxFaultWait &&
+				m.attachCount == 1,
 				"%s: the client is on %q with counts %+v", name, m.getActiveGateway(), m.modelCounts)
 			for _, g := range m.gateways {
 				*g = modelGateway{}
@@ -101,7 +103,8 @@ func TestNodeFailuresAndMovesNeedNoConnection(t *testing.T) {
 		source.isLeaderless = false
 		m.assignCluster(source)
 		m.runFor(time.Minute)
-		m.requireTrue(m.isServedBy(source) && m.gatewayDialCount+m.standbyDialCount+len(m.directDials) == 0, "the counts are %+v", m.modelCounts)
+		m.requireTrue(m.isServedBy(source) && m.gatewayDialCount+m.standbyDialCount+len(m.directDials) == 0,
+			"the counts are %+v", m.modelCounts)
 	}
 }
 
@@ -142,13 +145,16 @@ func TestOutageOfTheNodesLeavesClientsOnTheirGateways(t *testing.T) {
 			c.isDown, c.isLeaderless = false, false
 			m.runUntil(1500*time.Millisecond, "the cluster serves", func() bool { return m.isServedBy(c) })
 			m.runFor(time.Second)
-			if gatewayDialCount += m.gatewayDialCount - 1; m.getActiveGateway() == "" {
+			gatewayDialCount += m.gatewayDialCount - 1
+			if m.getActiveGateway() == "" {
 				directCount++
 			}
 		}
-		t.Logf("%+v: %d of %d clients are direct, after %d dials of gateways", fault, directCount, clientCount, gatewayDialCount)
+		t.Logf("%+v: %d of %d clients are direct, after %d dials of gateways", fault, directCount, clientCount,
+			gatewayDialCount)
 		if directCount > clientCount/8 || gatewayDialCount > 5*clientCount {
-			t.Errorf("%+v: %d of %d clients are direct, after %d dials of gateways", fault, directCount, clientCount, gatewayDialCount)
+			t.Errorf("%+v: %d of %d clients are direct, after %d dials of gateways", fault, directCount, clientCount,
+				gatewayDialCount)
 		}
 	}
 }
@@ -164,19 +170,24 @@ func TestDirectClientsMoveToGatewaysPacedAndRebalance(t *testing.T) {
 		m.runFor(time.Second)
 		m.modelCounts = modelCounts{}
 		m.publishGateways("g:0", "g:1", "g:2")
-		movesBySecond[m.runUntil(20*time.Second, "a gateway serves", func() bool { return m.getActiveGateway() != "" })/time.Second]++
+		movesBySecond[m.runUntil(20*time.Second, "a gateway serves", func() bool {
+			return m.getActiveGateway() != ""
+		})/time.Second]++
 		first := m.getActiveGateway()
 		m.publishGateways("g:0", "g:1", "g:2", "g:3")
-		m.runFor(25*time.Second + spareRetention)
+		m.runFor(25*time.Second + secondaryRetention)
 		second := m.getActiveGateway()
 		m.requireTrue(second == first || second == "g:3", "the client moved from %s to %s", first, second)
 		m.requireTrue(m.maxLatency <= tickInterval && len(m.sessions) == 1 && m.hasOnlyCurrentAndStandby(),
-			"%d sessions and %d connections remain, with counts %+v", len(m.sessions), len(m.connections), m.modelCounts)
+			"%d sessions and %d connections remain, with counts %+v", len(m.sessions), len(m.connections),
+			m.modelCounts)
 		before[first[2]-'0']++
 		after[second[2]-'0']++
 	}
-	if slices.Max(movesBySecond[:]) > clientCount/8 || slices.Min(before[:3]) < clientCount/4 || slices.Min(after[:]) < clientCount/6 {
-		t.Errorf("the moves in each second are %v, and the clients of each gateway %v and then %v", movesBySecond, before, after)
+	if slices.Max(movesBySecond[:]) > clientCount/8 || slices.Min(before[:3]) < clientCount/4 ||
+		slices.Min(after[:]) < clientCount/6 {
+		t.Errorf("the moves in each second are %v, and the clients of each gateway %v and then %v", movesBySecond,
+			before, after)
 	}
 }
 
@@ -188,9 +199,12 @@ func TestClientReturnsToItsGatewayOnlyOnceThatServes(t *testing.T) {
 		m.runFor(time.Second)
 		m.modelCounts = modelCounts{}
 		for _, reachedCluster := range []string{"", "b"} {
-			*m.gateways[preferred] = modelGateway{cutOffAt: m.now.Add(-time.Second), reachedCluster: kv.ClusterName(reachedCluster)}
+			*m.gateways[preferred] = modelGateway{
+				cutOffAt: m.now.Add(-time.Second), reachedCluster: kv.ClusterName(reachedCluster),
+			}
 			m.runFor(time.Minute)
-			m.requireTrue(m.attachCount == 0 && m.gatewayDialCount > 0 && m.gatewayDialCount <= 12, "the counts are %+v", m.modelCounts)
+			m.requireTrue(m.attachCount == 0 && m.gatewayDialCount > 0 && m.gatewayDialCount <= 12,
+				"the counts are %+v", m.modelCounts)
 		}
 		*m.gateways[preferred] = modelGateway{}
 		m.runUntil(35*time.Second, "the client has returned", func() bool { return m.getActiveGateway() == preferred })
@@ -279,9 +293,13 @@ func TestRandomGatewayFaultsKeepInvariantsAndConverge(t *testing.T) {
 		}
 		m.runFor(time.Minute)
 		preferred := m.router.gateways.endpoints.getAddress(m.router.gateways.order[0])
-		m.requireTrue(m.router.GetActive().Notice.Cluster == m.notice.Assignment.Cluster && m.getActiveGateway() == preferred,
-			"the client is on %+v through %q, expected %+v through %q", m.router.GetActive(), m.getActiveGateway(), m.notice.Assignment, preferred)
-		m.requireTrue(len(m.sessions) == 2 && m.hasOnlyCurrentAndStandby() && m.gatewayDialCount+m.standbyDialCount+len(m.directDials)+m.attachCount == 0,
-			"a settled client has %d sessions, %d connections and counts %+v", len(m.sessions), len(m.connections), m.modelCounts)
+		m.requireTrue(m.router.GetActive().Notice.Cluster == m.notice.Assignment.Cluster &&
+			m.getActiveGateway() == preferred,
+			"the client is on %+v through %q, expected %+v through %q", m.router.GetActive(), m.getActiveGateway(),
+			m.notice.Assignment, preferred)
+		m.requireTrue(len(m.sessions) == 2 && m.hasOnlyCurrentAndStandby() &&
+			m.gatewayDialCount+m.standbyDialCount+len(m.directDials)+m.attachCount == 0,
+			"a settled client has %d sessions, %d connections and counts %+v", len(m.sessions), len(m.connections),
+			m.modelCounts)
 	}
 }

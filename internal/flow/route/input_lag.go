@@ -16,7 +16,7 @@ func (r *Router) hasPassed(deadline time.Time) bool {
 		return true
 	}
 	// The lag can end at once, so the next look comes after half of it.
-	delay := min(r.inputLag/2, deadline.Sub(readUntil), SilenceTimeout)
+	delay := min(r.inputLag/2, deadline.Sub(readUntil), IdleTimeout)
 	if !r.now.Before(deadline) {
 		delay = max(delay, minRecheckDelay)
 	}

@@ -13,7 +13,8 @@ import (
 const (
 	connectMargin = 5 * time.Millisecond
 	noticeMargin  = 100 * time.Millisecond
-	// maxRoundTrip is that of the most distant cluster that is compared. The first notice says nothing of the other cluster's distance.
+	// maxRoundTrip is that of the most distant cluster that is compared. The first notice says nothing of the other
+	// cluster's distance.
 	maxRoundTrip = 500 * time.Millisecond
 	// maxHandshakeDuration allows a round trip each for TCP, TLS, HTTP/2 and the session.
 	maxHandshakeDuration = 4 * maxRoundTrip
@@ -104,7 +105,8 @@ func (r *Router) compareClusters(first *Session) (isComplete bool) {
 	return isComplete
 }
 
-// pollCluster dials further nodes of a cluster once its first has failed or timed out, and reports whether to wait for one.
+// pollCluster dials further nodes of a cluster once its first has failed or timed out, and reports whether to wait for
+// one.
 func (r *Router) pollCluster(index int, first *Session) (shouldWait bool) {
 	c, handshakeDuration := &r.clusters[index], first.openedAt.Sub(first.dialedAt)
 	if c.totalDialCount == 0 {

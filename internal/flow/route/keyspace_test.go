@@ -10,10 +10,15 @@ func TestStartWaitsBrieflyForAConnectedHost(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.setCluster(1, simulatedNode{paused: true})
 	s.runFor(tickInterval)
-	paused := s.sessions[slices.IndexFunc(s.sessions, func(session *simulatedSession) bool { return session.cluster == 1 })]
+	paused := s.sessions[slices.IndexFunc(s.sessions, func(session *simulatedSession) bool {
+		return session.cluster == 1
+	})]
 	s.router.HandleConnect(paused.id)
-	elapsed := s.runUntil(noticeMargin+maxHandshakeDuration+4*tickInterval, "the source serves", func() bool { return s.isServedBy(0) })
-	s.requireTrue(elapsed >= noticeMargin, "the client started after %v, without waiting for the target's notice", elapsed)
+	elapsed := s.runUntil(noticeMargin+maxHandshakeDuration+4*tickInterval, "the source serves", func() bool {
+		return s.isServedBy(0)
+	})
+	s.requireTrue(elapsed >= noticeMargin, "the client started after %v, without waiting for the target's notice",
+		elapsed)
 }
 
 func TestStartComparesAClusterWithAFailedMinority(t *testing.T) {
@@ -26,7 +31,8 @@ func TestStartComparesAClusterWithAFailedMinority(t *testing.T) {
 			}
 			s.runUntil(connectTimeout, "the client has started", s.router.HasStarted)
 			_, targetHealth := s.router.findBest(1)
-			s.requireTrue(targetHealth == healthServing, "fault %+v: the client started without a notice from the target's quorum", fault)
+			s.requireTrue(targetHealth == healthServing,
+				"fault %+v: the client started without a notice from the target's quorum", fault)
 		}
 	}
 }

@@ -12,7 +12,9 @@ func TestPausesOfOneNodeDoNotProlongItsTimeouts(t *testing.T) {
 		runFleet(t, linked, func(s *simulation) time.Duration {
 			node := s.getActiveNode()
 			s.runFor(time.Duration(s.random.IntN(60)) * tickInterval)
-			for _, pause := range []time.Duration{500 * time.Millisecond, 750 * time.Millisecond, time.Second, 1500 * time.Millisecond, 2 * time.Second} {
+			for _, pause := range []time.Duration{
+				500 * time.Millisecond, 750 * time.Millisecond, time.Second, 1500 * time.Millisecond, 2 * time.Second,
+			} {
 				node.paused = true
 				s.runFor(pause)
 				node.paused = false
@@ -20,7 +22,9 @@ func TestPausesOfOneNodeDoNotProlongItsTimeouts(t *testing.T) {
 			}
 			node.paused = true
 			s.startRequest()
-			return s.runUntil(1200*time.Millisecond, "the request is answered", func() bool { return len(s.requests) == 0 })
+			return s.runUntil(1200*time.Millisecond, "the request is answered", func() bool {
+				return len(s.requests) == 0
+			})
 		})
 	}
 }
@@ -32,7 +36,8 @@ func TestRequestLeavesANodeThatRunsOnlyToSendHeartbeats(t *testing.T) {
 			node, startTick := s.getActiveNode(), s.random.IntN(4*periodTickCount)
 			node.isStuck = true
 			for tick := range startTick + int(1900*time.Millisecond/tickInterval) {
-				if node.paused = (tick+1)%periodTickCount != 0; tick == startTick {
+				node.paused = (tick+1)%periodTickCount != 0
+				if tick == startTick {
 					s.startRequest()
 				}
 				s.advanceTick()
@@ -61,42 +66,47 @@ func TestClientsReturnInTimeToARestartedCluster(t *testing.T) {
 		s.setCluster(0, simulatedNode{dead: true})
 		s.runFor(30 * time.Second)
 		s.setCluster(0, simulatedNode{})
-		elapsed := s.runUntil(minReturnDelay+returnDelayJitter+10*tickInterval, "the source serves", func() bool { return s.isServedBy(0) })
+		elapsed := s.runUntil(minReturnDelay+returnDelayJitter+10*tickInterval, "the source serves", func() bool {
+			return s.isServedBy(0)
+		})
 		earliest = min(earliest, elapsed)
 		return elapsed
 	})
 	if earliest < minReturnDelay || result.maxDuration-earliest < 2*time.Second {
-		t.Errorf("clients returned between %v and %v, expected a spread of 2s from %v", earliest, result.maxDuration, minReturnDelay)
+		t.Errorf("clients returned between %v and %v, expected a spread of 2s from %v", earliest, result.maxDuration,
+			minReturnDelay)
 	}
 }
 
-// addSpareOnActiveNode moves the watches to a second session on their node, and returns the first.
-func (s *simulation) addSpareOnActiveNode() SessionID {
-	spare := s.router.GetActive()
-	s.router.clusters[spare.Cluster].rebalanceID = s.router.dialEndpoint(spare.Cluster, spare.Endpoint)
+// addSecondaryOnActiveNode moves the watches to a second session on their node, and returns the first.
+func (s *simulation) addSecondaryOnActiveNode() SessionID {
+	secondary := s.router.GetActive()
+	s.router.clusters[secondary.Cluster].rebalanceID = s.router.dialEndpoint(secondary.Cluster, secondary.Endpoint)
 	s.stepRouter()
 	s.runFor(time.Second)
-	s.requireTrue(s.router.GetActive() != spare && s.findSession(spare.ID) != nil, "session %d is not a spare", spare.ID)
-	return spare.ID
+	s.requireTrue(s.router.GetActive() != secondary && s.findSession(secondary.ID) != nil, "session %d is not a spare",
+		secondary.ID)
+	return secondary.ID
 }
 
-func TestWatchesSkipASpareSessionOnThePausedNode(t *testing.T) {
+func TestWatchesSkipASecondarySessionOnThePausedNode(t *testing.T) {
 	for _, linked := range []bool{false, true} {
 		s := startSimulation(t, 1, linked)
-		s.addSpareOnActiveNode()
+		s.addSecondaryOnActiveNode()
 		s.getActiveNode().paused = true
-		s.runUntil(SilenceTimeout+5*tickInterval, "another node serves", func() bool { return s.isServedBy(0) })
+		s.runUntil(IdleTimeout+5*tickInterval, "another node serves", func() bool { return s.isServedBy(0) })
 	}
 }
 
-func TestSpareSessionIsKeptIfItsNodeAnswers(t *testing.T) {
+func TestSecondarySessionIsKeptIfItsNodeAnswers(t *testing.T) {
 	s := startSimulation(t, 1, false)
-	spareID := s.addSpareOnActiveNode()
+	secondaryID := s.addSecondaryOnActiveNode()
 	active := s.router.GetActive()
 	s.findSession(active.ID).arrivesAt = s.now.Add(time.Hour)
-	s.runFor(SilenceTimeout + silentRetention + 5*tickInterval)
-	s.requireTrue(s.router.GetActive() != active, "the silent session is still active")
-	s.requireTrue(s.router.getHealth(s.router.findSession(spareID)) == healthServing, "spare session %d is not serving", spareID)
+	s.runFor(IdleTimeout + unresponsiveRetention + 5*tickInterval)
+	s.requireTrue(s.router.GetActive() != active, "the unresponsive session is still active")
+	s.requireTrue(s.router.getHealth(s.router.findSession(secondaryID)) == healthServing,
+		"spare session %d is not serving", secondaryID)
 }
 
 func TestDialDuringAPartitionIsOneSampleOfDelay(t *testing.T) {

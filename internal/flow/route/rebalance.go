@@ -12,8 +12,9 @@ const (
 	rebalanceDelayJitter = 20 * time.Second
 )
 
-// rebalanceCluster dials the preferred node, which is the first of the client's permutation, or any other if the active one
-// asks the client to leave. findBest and findDestination adopt that session if it opens as Serving; otherwise it is surplus.
+// rebalanceCluster dials the preferred node, which is the first of the client's permutation, or any other if the active
+// one asks the client to leave. findBest and findDestination adopt that session if it opens as Serving; otherwise it is
+// surplus.
 func (r *Router) rebalanceCluster(index int) {
 	if !r.canDial(index) {
 		return
@@ -38,13 +39,16 @@ func (r *Router) rebalanceCluster(index int) {
 		}
 		return
 	}
-	hasPreferred := slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Cluster == index && s.Endpoint == c.order[0] })
+	hasPreferred := slices.ContainsFunc(r.sessions, func(s *Session) bool {
+		return s.Cluster == index && s.Endpoint == c.order[0]
+	})
 	if hasPreferred || bestHealth < healthServing || !r.needsIdleSession(index) && !r.isAssigned(index) {
 		c.rebalanceAt = time.Time{}
 		return
 	}
 	// Moving watches would add to an overload.
-	if c.rebalanceAt.IsZero() || r.hasPassed(c.rebalanceAt) && (best.flow.Delay > 0 || best.delay.Get(r.now) > responseTimeout) {
+	if c.rebalanceAt.IsZero() ||
+		r.hasPassed(c.rebalanceAt) && (best.flow.Delay > 0 || best.delay.Get(r.now) > responseTimeout) {
 		c.rebalanceAt = r.now.Add(minRebalanceDelay + r.drawJitter(rebalanceDelayJitter))
 	}
 	if r.hasPassed(c.rebalanceAt) && r.reserveSlot(index) {

@@ -2,10 +2,11 @@ package route
 
 import "time"
 
-// A renewal that follows a timeout goes to another node, without the other requests. Their stall timeout grows with queues
-// in which a renewal does not wait, and can exceed any TTL. See journal/bug-overload-loses-live-lease.md.
+// A renewal that follows a timeout goes to another node, without the other requests. Their stall timeout grows with
+// queues in which a renewal does not wait, and can exceed any TTL. See journal/bugs/bug-overload-loses-live-lease.md.
 
-// renewalFallbackDuration is how long renewals stay on that node. It exceeds backoffMemory, so the next timeout finds no dial backoff.
+// renewalFallbackDuration is how long renewals stay on that node. It exceeds backoffMemory, so the next timeout finds
+// no dial backoff.
 const renewalFallbackDuration = 2 * backoffMemory
 
 type renewalRoute struct {
@@ -23,7 +24,8 @@ func (r *Router) AcquireRenewalSession(now time.Time, avoided SessionID) Session
 	if best == nil {
 		return 0
 	}
-	if s := r.findSession(r.renewalRoute.fallbackID); r.canTakeRenewal(s, avoided) && now.Before(r.renewalRoute.fallbackEndsAt) {
+	if s := r.findSession(r.renewalRoute.fallbackID); r.canTakeRenewal(s, avoided) &&
+		now.Before(r.renewalRoute.fallbackEndsAt) {
 		best = s
 	} else if best.timedOutSentAt.IsZero() {
 		r.renewalRoute.fallbackID = 0
@@ -60,7 +62,7 @@ func (r *Router) rerouteRenewals() {
 	if s == nil || s.timedOutSentAt.IsZero() {
 		r.renewalRoute.repeatedID = 0
 	} else if fallback := r.findRenewalFallback(0); fallback != nil {
-		// After a dial of over spareRetention, this Step would otherwise close fallback.
+		// After a dial of over secondaryRetention, this Step would otherwise close fallback.
 		r.renewalRoute.repeatedID, fallback.usedAt = 0, r.now
 		r.emitAction(RerouteRenewals, s)
 	}

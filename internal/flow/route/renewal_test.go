@@ -13,12 +13,15 @@ const renewalPeriod = 3 * time.Second
 // startOverloadedSimulation returns a client whose nodes all announce a long wait for admission.
 func startOverloadedSimulation(t *testing.T, seed uint64, linked bool) *simulation {
 	s := startSimulation(t, seed, linked)
-	s.setCluster(0, simulatedNode{flow: kv.Flow{Credit: 1, HeartbeatInterval: kv.ActiveHeartbeatInterval, Delay: 3200 * time.Millisecond}})
+	s.setCluster(0, simulatedNode{
+		flow: kv.Flow{Credit: 1, HeartbeatInterval: kv.ActiveHeartbeatInterval, Delay: 3200 * time.Millisecond},
+	})
 	s.runFor(2 * time.Second)
 	return s
 }
 
-// renewUntilAnswered follows the driver until the next renewal is due, and returns the number of timeouts. Every node answers its ping.
+// renewUntilAnswered follows the driver until the next renewal is due, and returns the number of timeouts. Every node
+// answers its ping.
 func (s *simulation) renewUntilAnswered() (timeoutCount int) {
 	for ; ; timeoutCount++ {
 		s.requireTrue(timeoutCount < 30, "no renewal is answered")
@@ -26,7 +29,8 @@ func (s *simulation) renewUntilAnswered() (timeoutCount int) {
 		otherCount := len(s.requests)
 		s.requests = append(s.requests, request)
 		for range renewalPeriod / tickInterval {
-			if s.advanceTick(); len(s.requests) <= otherCount {
+			s.advanceTick()
+			if len(s.requests) <= otherCount {
 				s.router.ClearRenewalTimeouts()
 			}
 		}
@@ -50,9 +54,11 @@ func TestOnlyRenewalsLeaveAnOverloadedNodeAfterOneTimeout(t *testing.T) {
 		request := s.requests[0]
 		for index, expectedCount := range []int{1, 0, 0} {
 			timeoutCount := s.renewUntilAnswered()
-			s.requireTrue(timeoutCount == expectedCount, "renewal %d had %d timeouts, expected %d", index, timeoutCount, expectedCount)
+			s.requireTrue(timeoutCount == expectedCount, "renewal %d had %d timeouts, expected %d", index, timeoutCount,
+				expectedCount)
 		}
-		s.requireTrue(request.session == active.ID && s.attachCount == 0, "the request or the watches moved with the renewals")
+		s.requireTrue(request.session == active.ID &&
+			s.attachCount == 0, "the request or the watches moved with the renewals")
 		s.requireTrue(s.dialCount <= 1, "%d dials, expected at most 1", s.dialCount)
 	}
 }
@@ -63,10 +69,11 @@ func TestRenewalsPassTwoOverloadedNodesAndReturn(t *testing.T) {
 		order := s.router.clusters[0].order
 		s.nodes[0][order[0]].isStuck, s.nodes[0][order[1]].isStuck = true, true
 		timeoutCount := s.renewUntilAnswered()
-		s.requireTrue(timeoutCount <= 3, "%d timeouts, expected one on each node and one in the dial backoff", timeoutCount)
+		s.requireTrue(timeoutCount <= 3, "%d timeouts, expected one on each node and one in the dial backoff",
+			timeoutCount)
 
 		s.setCluster(0, simulatedNode{})
-		for range (renewalFallbackDuration+spareRetention)/renewalPeriod + 1 {
+		for range (renewalFallbackDuration+secondaryRetention)/renewalPeriod + 1 {
 			s.renewUntilAnswered()
 		}
 		s.requireTrue(len(s.sessions) == 1, "%d sessions after the overload, expected 1", len(s.sessions))

@@ -7,7 +7,8 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// A request is on one session at a time. It has no timer: Step moves all requests of a session when another is healthier.
+// A request is on one session at a time. It has no timer: Step moves all requests of a session when another is
+// healthier.
 
 // GetCheckDelay returns the time from the only request of a session until the driver must call Step.
 func (r *Router) GetCheckDelay(id SessionID) time.Duration {
@@ -52,7 +53,8 @@ func (r *Router) HandleReply(now time.Time, id SessionID, sentAt time.Time) {
 		}
 		// Requests that start together may arrive in any order.
 		if len(s.sendTimes) == 0 || sentAt.Sub(s.getOldestSendTime()) < normalDelay {
-			if s.oldestAnsweredAt = now; now.Sub(sentAt) < minStallTimeout/2 {
+			s.oldestAnsweredAt = now
+			if now.Sub(sentAt) < minStallTimeout/2 {
 				r.stallDoublings = 0
 			}
 		}
@@ -64,7 +66,8 @@ func (r *Router) HandleReply(now time.Time, id SessionID, sentAt time.Time) {
 	}
 }
 
-// HandleRenewalTimeout records that a renewal that was sent at sentAt has timed out. Its wait counts toward the stall timeout until ClearRenewalTimeouts.
+// HandleRenewalTimeout records that a renewal that was sent at sentAt has timed out. Its wait counts toward the stall
+// timeout until ClearRenewalTimeouts.
 func (r *Router) HandleRenewalTimeout(id SessionID, sentAt time.Time) {
 	if s := r.findSession(id); s != nil && s.timedOutSentAt.IsZero() {
 		s.timedOutSentAt = sentAt
@@ -87,7 +90,8 @@ func (r *Router) GetCredit(now time.Time, isWrite bool) int {
 	return kv.MaxCredit
 }
 
-// getRequestHealth is getHealth, but ranks a session below one that is Serving if it has stalled a request, or the client has left it for being slow.
+// getRequestHealth is getHealth, but ranks a session below one that is Serving if it has stalled a request, or the
+// client has left it for being slow.
 func (r *Router) getRequestHealth(s *Session) health {
 	h := r.getHealth(s)
 	if h == healthServing && (r.isStalled(s) || !r.hasPassed(s.stalledUntil) || s != r.active && r.isLeft(s)) {
@@ -109,7 +113,8 @@ func (r *Router) isConfirmed(s *Session) bool {
 
 func (r *Router) findBestForRequest(avoided SessionID) (*Session, health) {
 	if r.getRequestHealth(r.active) == healthServing {
-		if r.activeServedAt = r.now; r.active.ID != avoided {
+		r.activeServedAt = r.now
+		if r.active.ID != avoided {
 			return r.active, healthServing
 		}
 	}

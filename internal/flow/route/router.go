@@ -30,7 +30,8 @@ const (
 	// A client that fell back returns when the assigned cluster has served for minReturnDelay, plus jitter.
 	minReturnDelay    = 500 * time.Millisecond
 	returnDelayJitter = 2500 * time.Millisecond
-	// Missing idle sessions open within idleDialJitter of the start of a seed, and broken ones are replaced within idleRedialJitter.
+	// Missing idle sessions open within idleDialJitter of the start of a seed, and broken ones are replaced within
+	// idleRedialJitter.
 	idleDialJitter   = 16 * time.Second
 	idleRedialJitter = 4 * time.Second
 	// idleDialSpacing is the mean time between the dials of one node's clients, if that ends them sooner.
@@ -230,6 +231,7 @@ func (r *Router) Step(now time.Time) (actions []Action, stepAt time.Time) {
 	r.rerouteRequests()
 	r.rerouteRenewals()
 	r.trackLink()
+	r.postponeIdleDial()
 	for index := range r.clusters {
 		r.maintainCluster(index)
 		r.rebalanceCluster(index)
@@ -275,7 +277,15 @@ func (r *Router) trackLink() {
 		return
 	}
 	r.sessionCount = r.active.Notice.SessionCount
-	r.linked, r.idleDialAt = r.active.Notice.Linked, r.now.Add(r.drawJitter(r.getSpread(idleDialSpacing, idleDialJitter)))
+	r.linked, r.idleDialAt = r.active.Notice.Linked,
+		r.now.Add(r.drawJitter(r.getSpread(idleDialSpacing, idleDialJitter)))
+}
+
+// postponeIdleDial keeps the dial of a missing idle session from adding to an overload.
+func (r *Router) postponeIdleDial() {
+	if r.linked && len(r.sessions) == 1 && r.sessions[0].flow.Delay > 0 && r.hasPassed(r.idleDialAt) {
+		r.idleDialAt = r.now.Add(r.drawJitter(idleDialJitter))
+	}
 }
 
 // needsIdleSession reports whether a cluster that is not assigned is the other one of a migration.
@@ -285,12 +295,19 @@ func (r *Router) sendReports() {
 	for _, s := range r.sessions {
 		report := kv.Report{Active: r.isAttached(s), Epoch: r.assignment.Epoch}
 		if report.Active == s.report.Active &&
-			(!report.Active || (report == s.report && !s.noticePending && !r.hasElapsed(s.reportedAt.Add(reportInterval)))) {
+			(!report.Active || !s.needsReport(report) && !r.hasElapsed(s.reportedAt.Add(reportInterval))) {
 			continue
 		}
 		s.report, s.reportedAt, s.noticePending = report, r.now, false
 		r.actions = append(r.actions, Action{Kind: Report, Session: s.ID, Report: report})
 	}
+}
+
+// needsReport reports whether the node of an attached session awaits report, or would learn something from it.
+// Most notices go to every client of the site within seconds. See journal/notices-behind-gateways.md.
+func (s *Session) needsReport(report kv.Report) bool {
+	return (report != s.report || s.noticePending) &&
+		(s.Gateway == 0 || s.Notice.AssignsOtherCluster() || report.Epoch > s.Notice.Assignment.Epoch)
 }
 
 func (r *Router) removeSession(s *Session) {
@@ -304,7 +321,9 @@ func (r *Router) removeSession(s *Session) {
 }
 
 func (r *Router) emitAction(kind ActionKind, s *Session) {
-	r.actions = append(r.actions, Action{Kind: kind, Session: s.ID, Cluster: s.Cluster, Endpoint: s.Endpoint, Gateway: s.Gateway})
+	r.actions = append(r.actions, Action{
+		Kind: kind, Session: s.ID, Cluster: s.Cluster, Endpoint: s.Endpoint, Gateway: s.Gateway,
+	})
 }
 
 func (r *Router) drawJitter(limit time.Duration) time.Duration {

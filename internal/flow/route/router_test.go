@@ -33,10 +33,12 @@ func TestStartIsNotSlowedByTheOtherCluster(t *testing.T) {
 			if fault.unseeded {
 				expectedCount = 2
 			}
-			s.requireTrue(len(s.sessions) == expectedCount && s.dialCount <= maxDialCount, "fault %+v: %d sessions after %d dials", fault, len(s.sessions), s.dialCount)
+			s.requireTrue(len(s.sessions) == expectedCount && s.dialCount <= maxDialCount,
+				"fault %+v: %d sessions after %d dials", fault, len(s.sessions), s.dialCount)
 			for _, session := range s.sessions {
 				s.requireTrue(session.notice != nil && session.attached == (session.cluster == cluster),
-					"fault %+v: session %+v, expected it to be open, and attached only if on cluster %d", fault, session, cluster)
+					"fault %+v: session %+v, expected it to be open, and attached only if on cluster %d", fault,
+					session, cluster)
 			}
 		}
 	}
@@ -88,7 +90,7 @@ func TestRollingRestartLeavesClientsSpreadEvenly(t *testing.T) {
 			s.runFor(3 * time.Second)
 			s.nodes[0][endpoint].dead, s.nodes[1][endpoint].dead = false, false
 		}
-		s.runFor(minRebalanceDelay + rebalanceDelayJitter + spareRetention + time.Second)
+		s.runFor(minRebalanceDelay + rebalanceDelayJitter + secondaryRetention + time.Second)
 		for _, session := range s.sessions {
 			sessionCounts[session.cluster][session.endpoint]++
 		}
@@ -111,7 +113,8 @@ func TestLossOfAClusterCausesFewDials(t *testing.T) {
 			return 0
 		})
 		if result.dialCount > maxDialCount*result.clientCount {
-			t.Errorf("result is %+v without cluster %d, expected at most %d dials a client", result, cluster, maxDialCount)
+			t.Errorf("result is %+v without cluster %d, expected at most %d dials a client", result, cluster,
+				maxDialCount)
 		}
 	}
 }
@@ -150,13 +153,27 @@ func TestFaultsMeetTheirDeadlines(t *testing.T) {
 		cluster              int
 		maxLatency, maxDelay time.Duration
 	}{
-		{"node killed", func(s *simulation) { s.getActiveNode().dead = true }, 0, 50 * time.Millisecond, 50 * time.Millisecond},
-		{"node paused", func(s *simulation) { s.getActiveNode().paused = true }, 0, 700 * time.Millisecond, time.Second},
-		{"node not serving", func(s *simulation) { s.getActiveNode().notServing = true }, 0, 1300 * time.Millisecond, time.Second},
-		{"node degraded", func(s *simulation) { *s.getActiveNode() = simulatedNode{notServing: true, flow: leavingFlow} }, 0, 100 * time.Millisecond, 100 * time.Millisecond},
-		{"cluster killed", func(s *simulation) { s.setCluster(0, simulatedNode{dead: true}) }, 1, 100 * time.Millisecond, 100 * time.Millisecond},
-		{"cluster paused", func(s *simulation) { s.setCluster(0, simulatedNode{paused: true}) }, 1, time.Second, 1200 * time.Millisecond},
-		{"cluster not serving", func(s *simulation) { s.setCluster(0, simulatedNode{notServing: true}) }, 1, 1500 * time.Millisecond, 1200 * time.Millisecond},
+		{"node killed", func(s *simulation) {
+			s.getActiveNode().dead = true
+		}, 0, 50 * time.Millisecond, 50 * time.Millisecond},
+		{"node paused", func(s *simulation) {
+			s.getActiveNode().paused = true
+		}, 0, 700 * time.Millisecond, time.Second},
+		{"node not serving", func(s *simulation) {
+			s.getActiveNode().notServing = true
+		}, 0, 1300 * time.Millisecond, time.Second},
+		{"node degraded", func(s *simulation) {
+			*s.getActiveNode() = simulatedNode{notServing: true, flow: leavingFlow}
+		}, 0, 100 * time.Millisecond, 100 * time.Millisecond},
+		{"cluster killed", func(s *simulation) {
+			s.setCluster(0, simulatedNode{dead: true})
+		}, 1, 100 * time.Millisecond, 100 * time.Millisecond},
+		{"cluster paused", func(s *simulation) {
+			s.setCluster(0, simulatedNode{paused: true})
+		}, 1, time.Second, 1200 * time.Millisecond},
+		{"cluster not serving", func(s *simulation) {
+			s.setCluster(0, simulatedNode{notServing: true})
+		}, 1, 1500 * time.Millisecond, 1200 * time.Millisecond},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			for _, linked := range []bool{false, true} {
@@ -165,12 +182,15 @@ func TestFaultsMeetTheirDeadlines(t *testing.T) {
 					if s.seed%2 == 0 {
 						s.startRequest()
 					}
-					elapsed := s.runUntil(test.maxDelay, "the watches have moved", func() bool { return s.isServedBy(test.cluster) })
+					elapsed := s.runUntil(test.maxDelay, "the watches have moved", func() bool {
+						return s.isServedBy(test.cluster)
+					})
 					s.runUntil(time.Second, "the request is answered", func() bool { return len(s.requests) == 0 })
 					return elapsed
 				})
 				if result.maxLatency > test.maxLatency || result.attachCount != result.clientCount {
-					t.Errorf("result is %+v, expected a latency within %v and one attach a client", result, test.maxLatency)
+					t.Errorf("result is %+v, expected a latency within %v and one attach a client", result,
+						test.maxLatency)
 				}
 			}
 		})
@@ -221,8 +241,10 @@ func TestOverloadCausesNoReconnectStorm(t *testing.T) {
 			}
 			return 0
 		})
-		if result.attachCount > 2*result.clientCount || result.dialCount > 5*result.clientCount || result.copyCount > 3*requestCount*result.clientCount/2 {
-			t.Errorf("result is %+v, expected at most 2 attaches and 5 dials a client, and 1.5 copies a request", result)
+		if result.attachCount > 2*result.clientCount || result.dialCount > 5*result.clientCount ||
+			result.copyCount > 3*requestCount*result.clientCount/2 {
+			t.Errorf("result is %+v, expected at most 2 attaches and 5 dials a client, and 1.5 copies a request",
+				result)
 		}
 	}
 }
@@ -243,7 +265,7 @@ func TestClientsReturnWithJitter(t *testing.T) {
 	}
 }
 
-func TestPauseOfTheClientIsNotSilence(t *testing.T) {
+func TestPauseOfTheClientIsNotIdleTime(t *testing.T) {
 	result := runFleet(t, true, func(s *simulation) time.Duration {
 		s.now = s.now.Add(45 * time.Second)
 		// The timer runs before the socket is read.
@@ -277,7 +299,8 @@ func TestGrowingOverloadAddsLittleLoad(t *testing.T) {
 		}
 		return 0
 	})
-	if result.attachCount > result.clientCount || result.dialCount > 2*result.clientCount || result.copyCount > 5*requestCount*result.clientCount/4 {
+	if result.attachCount > result.clientCount || result.dialCount > 2*result.clientCount ||
+		result.copyCount > 5*requestCount*result.clientCount/4 {
 		t.Errorf("result is %+v, expected at most 1 attach and 2 dials a client, and 1.25 copies a request", result)
 	}
 }
@@ -287,7 +310,9 @@ func TestLateClientLeavesAFailedNodeOnceItHasReadItsInput(t *testing.T) {
 	s := startSimulation(t, 1, true)
 	s.minInputLag = inputLag
 	s.getActiveNode().paused = true
-	elapsed := s.runUntil(inputLag+SilenceTimeout+5*tickInterval, "the client dials", func() bool { return s.dialCount > 0 })
+	elapsed := s.runUntil(inputLag+IdleTimeout+5*tickInterval, "the client dials", func() bool {
+		return s.dialCount > 0
+	})
 	s.requireTrue(elapsed >= inputLag, "the client dialed after %v, expected at least %v", elapsed, inputLag)
 	s.runUntil(10*tickInterval, "the watches have moved", func() bool { return s.attachCount > 0 })
 }
@@ -321,7 +346,8 @@ func TestAnOutageDoesNotSlowTheDetectionOfTheNextFault(t *testing.T) {
 
 func TestRequestOnAPausedIdleSessionIsHedgedWhenTheActiveSessionRecovers(t *testing.T) {
 	result := runFleet(t, true, func(s *simulation) time.Duration {
-		// The idle session's node is the other cluster's leader. Its pause stalls the active node until the election ends.
+		// The idle session's node is the other cluster's leader. Its pause stalls the active node until the election
+		// ends.
 		s.setCluster(1, simulatedNode{paused: true})
 		s.stalled = true
 		s.startRequest()
@@ -336,8 +362,10 @@ func TestRequestOnAPausedIdleSessionIsHedgedWhenTheActiveSessionRecovers(t *test
 		s.setCluster(0, simulatedNode{})
 		return s.runUntil(2*maxFaultWait, "both requests are answered", func() bool { return len(s.requests) == 0 })
 	})
-	if result.maxDuration > maxRecoveryDelay || result.copyCount > 4*result.clientCount || result.dialCount != 0 || result.attachCount != 0 {
-		t.Errorf("result is %+v, expected both replies within %v of the recovery, at most 2 copies a request, no dial and no attach", result, maxRecoveryDelay)
+	if result.maxDuration > maxRecoveryDelay || result.copyCount > 4*result.clientCount || result.dialCount != 0 ||
+		result.attachCount != 0 {
+		t.Errorf("result is %+v, expected both replies within %v of the recovery, at most 2 copies a request, no "+
+			"dial and no attach", result, maxRecoveryDelay)
 	}
 }
 
@@ -374,7 +402,8 @@ func TestBacklogOnAPausedIdleSessionIsHedgedWhenTheActiveSessionRecovers(t *test
 					s.setCluster(0, simulatedNode{maxDelay: replyDelay})
 					s.runUntil(time.Minute, "every request is answered", func() bool { return len(s.requests) == 0 })
 					maxLatency = max(maxLatency, s.now.Sub(startedAt))
-					s.requireTrue(s.copyCount <= 2*(requestCount+1), "%d copies of %d requests, expected at most 2 a request", s.copyCount, requestCount+1)
+					s.requireTrue(s.copyCount <= 2*(requestCount+1),
+						"%d copies of %d requests, expected at most 2 a request", s.copyCount, requestCount+1)
 				}
 				if limit := maxRecoveryDelay + replyDelay + tickInterval; maxLatency > limit {
 					t.Errorf("the backlog was answered after %v, expected at most %v", maxLatency, limit)
@@ -408,7 +437,8 @@ func TestRepeatedRecoveriesCopyAStalledRequestAtMostOnce(t *testing.T) {
 				s.runFor(200 * time.Millisecond)
 			}
 			hedgeCount := s.copyCount - requestCount
-			s.requireTrue(hedgeCount <= test.maxHedgeCount, "%d hedges of %d requests, expected at most %d", hedgeCount, requestCount, test.maxHedgeCount)
+			s.requireTrue(hedgeCount <= test.maxHedgeCount, "%d hedges of %d requests, expected at most %d", hedgeCount,
+				requestCount, test.maxHedgeCount)
 		})
 	}
 }

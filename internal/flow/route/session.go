@@ -24,8 +24,8 @@ type Session struct {
 	isConnected bool
 	// open is true from the first Notice on.
 	open bool
-	// silent is true from a missed heartbeat to the next message, and while isBlocked.
-	silent bool
+	// unresponsive is true from a missed heartbeat to the next message, and while isBlocked.
+	unresponsive bool
 	// isBlocked is the latest result of checkAcknowledgements.
 	isBlocked bool
 	// answered is true once a message has followed the latest Attach.
@@ -41,7 +41,8 @@ type Session struct {
 	// sendTimes holds the start of each request in progress, oldest first.
 	sendTimes []time.Time
 	sent      acknowledgement
-	// delay estimates how late the node's messages arrive, and otherDelay those of other nodes. observedDelay is getCorroboratedDelay at the last message.
+	// delay estimates how late the node's messages arrive, and otherDelay those of other nodes. observedDelay is
+	// getCorroboratedDelay at the last message.
 	delay, otherDelay peak.Estimate
 	observedDelay     time.Duration
 	// latency is that of the last reply, or half of its previous value if that is more.
@@ -56,7 +57,7 @@ type Session struct {
 	reportedAt       time.Time
 	usedAt           time.Time
 	probedAt         time.Time
-	silentAt         time.Time
+	unresponsiveAt   time.Time
 	// dataAt, replyFragmentAt and transferDuration are those of HandleArrivals.
 	dataAt, replyFragmentAt time.Time
 	transferDuration        time.Duration
@@ -74,8 +75,8 @@ type health int
 const (
 	// healthUnusable is a session that is being dialed, or whose cluster holds no data or is obsolete.
 	healthUnusable health = iota
-	// healthSilent has missed a heartbeat.
-	healthSilent
+	// healthUnresponsive has missed a heartbeat.
+	healthUnresponsive
 	// healthSuspect has not answered a probe.
 	healthSuspect
 	// healthNotServing has been not Serving for longer than an election takes, has a fallback, or is asked to leave.
@@ -89,8 +90,8 @@ func (r *Router) getHealth(s *Session) health {
 	switch {
 	case s == nil || !s.open || (!s.Notice.Serving && s.Notice.Assignment.Epoch == 0) || r.isObsolete(s):
 		return healthUnusable
-	case s.silent:
-		return healthSilent
+	case s.unresponsive:
+		return healthUnresponsive
 	case r.isSuspect(s):
 		return healthSuspect
 	case s.Notice.Serving:

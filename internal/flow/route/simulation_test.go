@@ -9,6 +9,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/inputlag"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 const nodeCount = 5
@@ -144,7 +145,9 @@ func (s *simulation) isServedBy(cluster int) bool {
 }
 
 func (s *simulation) findSession(id SessionID) *simulatedSession {
-	if index := slices.IndexFunc(s.sessions, func(session *simulatedSession) bool { return session.id == id }); index >= 0 {
+	if index := slices.IndexFunc(s.sessions, func(session *simulatedSession) bool {
+		return session.id == id
+	}); index >= 0 {
 		return s.sessions[index]
 	}
 	return nil
@@ -236,7 +239,8 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 	for len(session.inFlight) > 0 && !session.inFlight[0].arrivesAt.After(s.now) {
 		update, session.inFlight = session.inFlight[0], session.inFlight[1:]
 		s.router.HandleMessage(s.now, session.id)
-		s.router.HandleFlow(session.id, cmp.Or(update.flow, kv.Flow{Credit: kv.MaxCredit, HeartbeatInterval: kv.ActiveHeartbeatInterval}))
+		s.router.HandleFlow(session.id,
+			cmp.Or(update.flow, kv.Flow{Credit: kv.MaxCredit, HeartbeatInterval: kv.ActiveHeartbeatInterval}))
 		if update.notice != nil {
 			s.router.HandleNotice(s.now, session.id, *update.notice)
 		}
@@ -259,7 +263,8 @@ func (s *simulation) advanceRequest(request *simulatedRequest) (done bool) {
 		} else {
 			request.session = s.router.AcquireSession(s.now, 0)
 		}
-		if session = s.findSession(request.session); session == nil {
+		session = s.findSession(request.session)
+		if session == nil {
 			return false
 		}
 		s.copyCount++
@@ -267,7 +272,8 @@ func (s *simulation) advanceRequest(request *simulatedRequest) (done bool) {
 		if s.getReplyTime != nil {
 			request.replyAt = s.getReplyTime()
 		}
-		if session.requestCount++; session.requestCount == 1 {
+		session.requestCount++
+		if session.requestCount == 1 {
 			session.checkAt = s.now.Add(s.router.GetCheckDelay(session.id))
 		}
 	}
@@ -285,7 +291,8 @@ func (s *simulation) advanceRequest(request *simulatedRequest) (done bool) {
 func (s *simulation) endAttempt(session *simulatedSession, request *simulatedRequest) {
 	s.router.ReleaseSession(s.now, session.id, request.sentAt)
 	request.session = 0
-	if session.requestCount--; session.requestCount == 0 {
+	session.requestCount--
+	if session.requestCount == 0 {
 		session.checkAt = time.Time{}
 	}
 }
@@ -299,12 +306,14 @@ func (s *simulation) stepRouter() {
 	for _, action := range actions {
 		if action.Kind == Dial {
 			s.dialCount++
-			s.sessions = append(s.sessions, &simulatedSession{id: action.Session, cluster: action.Cluster, endpoint: action.Endpoint})
+			s.sessions = append(s.sessions,
+				&simulatedSession{id: action.Session, cluster: action.Cluster, endpoint: action.Endpoint})
 			continue
 		}
 		session := s.findSession(action.Session)
 		s.requireTrue(session != nil, "action %+v names a closed session", action)
-		s.requireTrue(action.Kind == Close || session.notice != nil, "action %+v names a session that is not open", action)
+		s.requireTrue(action.Kind == Close || session.notice != nil, "action %+v names a session that is not open",
+			action)
 		switch action.Kind {
 		case Close:
 			s.requireTrue(!session.attached, "session %d was closed while it carried watches", session.id)
@@ -337,13 +346,16 @@ func (s *simulation) stepRouter() {
 	attachedCount := 0
 	for _, session := range s.sessions {
 		sessionCounts[session.cluster]++
-		s.requireTrue(session.report.Active == session.attached, "session %d has attached %t and report %+v", session.id, session.attached, session.report)
+		s.requireTrue(session.report.Active == session.attached, "session %d has attached %t and report %+v",
+			session.id, session.attached, session.report)
 		if session.attached {
 			attachedCount++
-			s.requireTrue(session.report.Epoch == epoch, "session %d reported epoch %d, expected %d", session.id, session.report.Epoch, epoch)
+			s.requireTrue(session.report.Epoch == epoch, "session %d reported epoch %d, expected %d", session.id,
+				session.report.Epoch, epoch)
 		}
 	}
-	s.requireTrue(max(sessionCounts[0], sessionCounts[1]) <= MaxSessionsPerCluster, "session counts are %v", sessionCounts)
+	s.requireTrue(max(sessionCounts[0], sessionCounts[1]) <= MaxSessionsPerCluster, "session counts are %v",
+		sessionCounts)
 	s.requireTrue(attachedCount <= 2, "%d sessions carry watches", attachedCount)
 	if active := s.router.GetActive(); active != nil {
 		s.requireTrue(s.findSession(active.ID).attached, "active session %d carries no watches", active.ID)
@@ -363,7 +375,7 @@ func TestRandomFaultsKeepInvariantsAndConverge(t *testing.T) {
 }
 
 func runRandomFaults(t *testing.T, faults []simulatedNode) {
-	for seed := range uint64(300) {
+	for seed := range testsupport.GetSeedCount(300) {
 		s := newSimulation(t, seed)
 		for range 25 {
 			fault := faults[s.random.IntN(len(faults))]
@@ -388,18 +400,22 @@ func runRandomFaults(t *testing.T, faults []simulatedNode) {
 		s.setCluster(0, simulatedNode{})
 		s.setCluster(1, simulatedNode{})
 		assigned := slices.Index(clusterNames[:], s.assignment.Cluster)
-		s.runUntil(2*time.Second+maxUrgentBackoff, "every request is answered", func() bool { return len(s.requests) == 0 })
-		s.runFor(2*maxBackgroundBackoff + spareRetention)
+		s.runUntil(2*time.Second+maxUrgentBackoff, "every request is answered", func() bool {
+			return len(s.requests) == 0
+		})
+		s.runFor(2*maxBackgroundBackoff + secondaryRetention)
 		s.requireTrue(s.isServedBy(assigned), "client is on %+v, expected cluster %d", s.router.GetActive(), assigned)
-		s.runFor(30*time.Second + minRebalanceDelay + rebalanceDelayJitter + spareRetention)
+		s.runFor(30*time.Second + minRebalanceDelay + rebalanceDelayJitter + secondaryRetention)
 		for _, session := range s.sessions {
-			s.requireTrue(session.endpoint == s.router.clusters[session.cluster].order[0], "session %+v is not on the preferred node: %+v", session, s.router.findSession(session.id))
+			s.requireTrue(session.endpoint == s.router.clusters[session.cluster].order[0],
+				"session %+v is not on the preferred node: %+v", session, s.router.findSession(session.id))
 		}
 		expectedCount := 1
 		if s.linked {
 			expectedCount = 2
 		}
-		s.requireTrue(len(s.sessions) == expectedCount, "client has %d sessions with linked %t", len(s.sessions), s.linked)
+		s.requireTrue(len(s.sessions) == expectedCount, "client has %d sessions with linked %t", len(s.sessions),
+			s.linked)
 		s.requireTrue(!s.linked || s.sessions[0].cluster != s.sessions[1].cluster, "both sessions are on one cluster")
 		dialCount := s.dialCount
 		s.runFor(15 * time.Second)
@@ -425,6 +441,7 @@ func runFleet(t *testing.T, linked bool, scenario func(*simulation) time.Duratio
 		result.maxLatency = max(result.maxLatency, s.maxLatency)
 	}
 	t.Logf("linked %t: %d clients, %d dials, %d attaches, %d request copies, longest request %v, longest recovery %v",
-		linked, result.clientCount, result.dialCount, result.attachCount, result.copyCount, result.maxLatency, result.maxDuration)
+		linked, result.clientCount, result.dialCount, result.attachCount, result.copyCount, result.maxLatency,
+		result.maxDuration)
 	return result
 }

@@ -13,9 +13,9 @@ import (
 
 const (
 	modelKeyspace kv.KeyspaceID = 7
-	// nodeSilenceTimeout and cutOffTimeout are those of a real gateway.
-	nodeSilenceTimeout = 400 * time.Millisecond
-	cutOffTimeout      = 1500 * time.Millisecond
+	// nodeIdleTimeout and cutOffTimeout are those of a real gateway.
+	nodeIdleTimeout = 400 * time.Millisecond
+	cutOffTimeout   = 1500 * time.Millisecond
 	// aliasPrefix makes another address of the same server.
 	aliasPrefix = "alias-"
 )
@@ -41,6 +41,8 @@ type modelGateway struct {
 	isFull bool
 	// isSlow asks other clients to move, and shedsClient this one too.
 	isSlow, shedsClient bool
+	// isStalled answers pings, but exchanges nothing with the nodes.
+	isStalled bool
 	// From cutOffAt on, unless that is zero, it reaches no node but those of reachedCluster.
 	cutOffAt       time.Time
 	reachedCluster kv.ClusterName
@@ -99,11 +101,13 @@ type siteModel struct {
 }
 
 type modelCounts struct {
+	// cutOffDialCount counts the sessions dialed through a gateway that has said that it is cut off.
+	cutOffDialCount int
 	// directDials holds the address of each dial of a node.
 	directDials []string
 	// gatewayDialCount excludes standbyDialCount.
-	gatewayDialCount, standbyDialCount, attachCount int
-	maxLatency                                      time.Duration
+	gatewayDialCount, standbyDialCount, attachCount, reportCount int
+	maxLatency                                                   time.Duration
 }
 
 func newModelCluster(name kv.ClusterName, protocol string) *modelCluster {
@@ -151,7 +155,7 @@ func (m *siteModel) startClient(gateways []string, clusters ...kv.ClusterTopolog
 func (m *siteModel) settle() {
 	wasIdle := m.isIdle
 	m.isIdle = true
-	m.runFor(minRebalanceDelay + rebalanceDelayJitter + 2*spareRetention)
+	m.runFor(minRebalanceDelay + rebalanceDelayJitter + 2*secondaryRetention)
 	m.modelCounts, m.isIdle = modelCounts{}, wasIdle
 }
 
@@ -303,7 +307,8 @@ func (m *siteModel) advanceConnection(c *modelConnection) {
 		return
 	}
 	m.router.HandleGatewayConnect(c.id)
-	if g.isPaused || isOpen && c.isStandby && !c.isStateRequested || !isOpen && m.now.Sub(c.dialedAt) < g.handshakeDelay {
+	if g.isPaused || isOpen && c.isStandby && !c.isStateRequested ||
+		!isOpen && m.now.Sub(c.dialedAt) < g.handshakeDelay {
 		return
 	}
 	state := GatewayState{
@@ -322,12 +327,13 @@ func (m *siteModel) advanceConnection(c *modelConnection) {
 }
 
 func (m *siteModel) hasNoticedCutOff(g *modelGateway) bool {
-	return !g.cutOffAt.IsZero() && m.now.Sub(g.cutOffAt) >= nodeSilenceTimeout
+	return !g.cutOffAt.IsZero() && m.now.Sub(g.cutOffAt) >= nodeIdleTimeout
 }
 
 // findNode returns the cluster that s exchanges messages with, or nil. isRefused means that s ends.
 func (m *siteModel) findNode(s *modelSession) (c *modelCluster, isRefused bool) {
-	if c = m.findCluster(s.target.Address); c != nil && c.protocol != s.target.Protocol {
+	c = m.findCluster(s.target.Address)
+	if c != nil && c.protocol != s.target.Protocol {
 		c = nil
 	}
 	if s.via == nil {
@@ -338,7 +344,7 @@ func (m *siteModel) findNode(s *modelSession) (c *modelCluster, isRefused bool) 
 	}
 	m.requireTrue(!strings.HasPrefix(s.target.Address, aliasPrefix), "a gateway was asked for %s", s.target.Address)
 	switch g := m.getGateway(s.via.address); {
-	case !g.canReceive():
+	case !g.canReceive() || g.isStalled:
 		return nil, false
 	case c != nil && !g.cutOffAt.IsZero() && c.name != g.reachedCluster:
 		return nil, m.hasNoticedCutOff(g)
@@ -419,7 +425,8 @@ func (m *siteModel) advanceRequest() {
 		}
 		return
 	}
-	m.requireTrue(m.findCluster(s.target.Address).staleNotice == nil, "a stale cluster answered at %s", s.target.Address)
+	m.requireTrue(m.findCluster(s.target.Address).staleNotice == nil, "a stale cluster answered at %s",
+		s.target.Address)
 	m.router.ReleaseSession(m.now, s.id, m.sentAt)
 	m.router.HandleReply(m.now, s.id, m.sentAt)
 	m.requestSession, m.requestedAt = 0, time.Time{}
@@ -443,7 +450,8 @@ func (m *siteModel) stepRouter() {
 	for _, action := range actions {
 		m.executeAction(action)
 	}
-	m.requireTrue(len(m.connections) <= 2*maxPendingGateways, "the client has %d connections to gateways", len(m.connections))
+	m.requireTrue(len(m.connections) <= 2*maxPendingGateways, "the client has %d connections to gateways",
+		len(m.connections))
 	m.requireTrue(len(m.router.clusters) <= MaxClusterCount, "the client knows %d clusters", len(m.router.clusters))
 }
 
@@ -451,7 +459,8 @@ func (m *siteModel) executeAction(action Action) {
 	s := m.findSession(action.Session)
 	index := slices.IndexFunc(m.connections, func(c *modelConnection) bool { return c.id == action.Gateway })
 	m.requireTrue(s != nil || action.Session == 0 || action.Kind == Dial, "action %+v names a closed session", action)
-	m.requireTrue(index >= 0 || action.Gateway == 0 || action.Kind == DialGateway, "action %+v names a closed gateway", action)
+	m.requireTrue(index >= 0 || action.Gateway == 0 || action.Kind == DialGateway, "action %+v names a closed gateway",
+		action)
 	switch action.Kind {
 	case DialGateway:
 		if action.IsStandby {
@@ -460,20 +469,27 @@ func (m *siteModel) executeAction(action Action) {
 			m.gatewayDialCount++
 		}
 		m.connections = append(m.connections,
-			&modelConnection{id: action.Gateway, address: action.Target.Address, dialedAt: m.now, isStandby: action.IsStandby})
+			&modelConnection{
+				id: action.Gateway, address: action.Target.Address, dialedAt: m.now, isStandby: action.IsStandby,
+			})
 	case ActivateGateway:
 		c := m.connections[index]
 		m.requireTrue(c.isStandby && c.state.Topology != nil, "action %+v names no open standby connection", action)
 		c.isStateRequested = true
 	case CloseGateway:
-		m.requireTrue(!slices.ContainsFunc(m.sessions, func(s *modelSession) bool { return s.via == m.connections[index] }),
+		m.requireTrue(!slices.ContainsFunc(m.sessions, func(s *modelSession) bool {
+			return s.via == m.connections[index]
+		}),
 			"action %+v closes a gateway that has a session", action)
 		m.connections = slices.Delete(m.connections, index, index+1)
 	case Dial:
 		s = &modelSession{id: action.Session, target: action.Target, cursor: m.router.GetTopologyCursor()}
 		if index >= 0 {
-			s.via = m.connections[index]
+			s.via, s.cursor = m.connections[index], kv.TopologyCursor{}
 			s.via.isStandby = false
+			if s.via.state.IsCutOff {
+				m.cutOffDialCount++
+			}
 			m.requireTrue(s.via.state.Topology != nil, "action %+v names a gateway that is not open", action)
 		} else {
 			m.directDials = append(m.directDials, s.target.Address)
@@ -488,6 +504,8 @@ func (m *siteModel) executeAction(action Action) {
 		m.attachCount++
 	case Detach:
 		s.isAttached = false
+	case Report:
+		m.reportCount++
 	case Probe:
 		s.isProbed = true
 	case Ping:

@@ -5,6 +5,14 @@ import "slices"
 // standbyLeaveCount is the number of attempts that go to the standby connection although its gateway is slow too.
 const standbyLeaveCount = 3
 
+// isDelayedBy reports whether c, the gateway of s, counts as failed because it is slower than most and has left a ping
+// unanswered, or a request after asking this client to move. No margin applies, and other frames restart no timeout:
+// those of a congested gateway keep arriving, later and later.
+func (r *Router) isDelayedBy(c *gatewayConnection, s *Session) bool {
+	return c.state.IsSlow && (!s.sent.pingedAt.IsZero() && r.hasPassed(s.sent.pingedAt.Add(responseTimeout)) ||
+		c.state.ShouldMove && len(s.sendTimes) > 0 && r.hasPassed(s.sendTimes[0].Add(responseTimeout)))
+}
+
 // leaveSlowGateway tries another gateway if the current one asks for that, which it does only while it is slower than
 // most. The other one may be slow too, and is then not adopted. See journal/slow-gateway.md.
 func (r *Router) leaveSlowGateway() {

@@ -52,24 +52,39 @@ func (r *Router) activateStandby() {
 	g := &r.gateways
 	c := g.standby.ready
 	g.standby.removeConnection(c)
-	*c = gatewayConnection{id: c.id, endpoint: c.endpoint, state: c.state, isTrial: true, wasStandby: true, dialedAt: r.now}
+	*c = gatewayConnection{
+		id: c.id, endpoint: c.endpoint, state: c.state, isTrial: true, wasStandby: true, dialedAt: r.now,
+	}
 	g.connections = append(g.connections, c)
 	r.actions = append(r.actions, Action{Kind: ActivateGateway, Gateway: c.id})
 }
 
-// openActivatedStandby completes that dial. If the answer was late, the gateways or this client are probably overloaded,
-// so the current gateway gets twice as long to recover: moving the watches would add to the load.
+// openActivatedStandby completes that dial. If the answer was late, the gateways or this client are probably
+// overloaded, so the current gateway gets twice as long to recover: moving the watches would add to the load.
 func (r *Router) openActivatedStandby() {
 	g := &r.gateways
 	for _, c := range g.connections {
 		if !c.isOpen && !c.answeredAt.IsZero() && (!g.search.isRunning() || r.needsOtherPath()) {
 			lateness := min(c.answeredAt.Sub(c.dialedAt)-normalDelay, responseTimeout)
-			c.isOpen = g.current == nil || g.current.state.IsCutOff || lateness <= 0 || r.hasPassed(c.answeredAt.Add(2*lateness))
+			c.isOpen = g.current == nil || g.current.state.IsCutOff || lateness <= 0 ||
+				r.hasPassed(c.answeredAt.Add(2*lateness))
 		}
 	}
 }
 
-// cancelGatewayDial keeps a standby connection that was not needed. Its gateway treats it as one until the first session.
+// isAwaitingStandby reports whether the current gateway is cut off, and the search's first dial, which goes to the
+// standby connection, is due or pending. Sessions through that gateway would only be refused.
+func (g *gatewayRoute) isAwaitingStandby() bool {
+	if !g.current.state.IsCutOff {
+		return false
+	}
+	pending := g.findPendingDial()
+	return g.search.dialCount == 0 && g.standby.ready != nil ||
+		g.search.dialCount == 1 && pending != nil && pending.wasStandby
+}
+
+// cancelGatewayDial keeps a standby connection that was not needed. Its gateway treats it as one until the first
+// session.
 func (r *Router) cancelGatewayDial(c *gatewayConnection) {
 	// One that has not answered a search in which the client has changed its gateway may have failed too.
 	if g := &r.gateways; c.wasStandby && g.standby.ready == nil && g.switchedAt.Before(c.dialedAt) {
@@ -80,7 +95,8 @@ func (r *Router) cancelGatewayDial(c *gatewayConnection) {
 	r.closeGateway(c)
 }
 
-// listStandbyEndpoints returns the endpoints of the current one's kind, since aliases and listed addresses name the same gateways.
+// listStandbyEndpoints returns the endpoints of the current one's kind, since aliases and listed addresses name the
+// same gateways.
 func (g *gatewayRoute) listStandbyEndpoints() []int {
 	if aliases := g.order[:g.aliasCount]; slices.Contains(aliases, g.current.endpoint) {
 		return aliases

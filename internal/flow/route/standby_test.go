@@ -8,13 +8,16 @@ import (
 
 // getStandby returns the address of an open standby connection, or "".
 func (m *siteModel) getStandby() string {
-	if index := slices.IndexFunc(m.connections, func(c *modelConnection) bool { return c.isStandby && c.state.Topology != nil }); index >= 0 {
+	if index := slices.IndexFunc(m.connections, func(c *modelConnection) bool {
+		return c.isStandby && c.state.Topology != nil
+	}); index >= 0 {
 		return m.connections[index].address
 	}
 	return ""
 }
 
-// hasOnlyCurrentAndStandby allows a standby connection only if the client has a second address of the current one's kind.
+// hasOnlyCurrentAndStandby allows a standby connection only if the client has a second address of the current one's
+// kind.
 func (m *siteModel) hasOnlyCurrentAndStandby() bool {
 	if len(m.router.gateways.listStandbyEndpoints()) == 1 {
 		return len(m.connections) == 1
@@ -34,12 +37,29 @@ func TestFailoverWaitsForNoHandshake(t *testing.T) {
 			*m.gateways[m.getActiveGateway()] = listGatewayFaults(m.now)[name]
 			m.runFor(3 * time.Second)
 			m.requireTrue(m.getActiveGateway() == standby && m.gatewayDialCount+len(m.directDials) == 0,
-				"%s: the client is on %q with counts %+v, expected %q and no dial", name, m.getActiveGateway(), m.modelCounts, standby)
+				"%s: the client is on %q with counts %+v, expected %q and no dial", name, m.getActiveGateway(),
+				m.modelCounts, standby)
 			maxLatency = max(maxLatency, m.maxLatency)
 		}
-		if t.Logf("%s: longest request %v", name, maxLatency); maxLatency > 500*time.Millisecond {
+		t.Logf("%s: longest request %v", name, maxLatency)
+		if maxLatency > 500*time.Millisecond {
 			t.Errorf("%s: a request waited %v, expected at most 500ms", name, maxLatency)
 		}
+	}
+}
+
+func TestClientWithAStandbyOpensNoSessionThroughACutOffGateway(t *testing.T) {
+	for seed := range uint64(modelSeedCount) {
+		m := startGatewayClient(t, seed, 3, seed%2 == 0)
+		standby := m.getStandby()
+		*m.gateways[m.getActiveGateway()] = modelGateway{cutOffAt: m.now}
+		m.gateways[standby].isPaused = true
+		m.runFor(nodeIdleTimeout + minDialInterval/2)
+		m.gateways[standby].isPaused = false
+		m.runFor(3 * time.Second)
+		m.requireTrue(m.getActiveGateway() == standby && m.cutOffDialCount == 0,
+			"the client is on %q with counts %+v, expected %q and no cutOffDialCount", m.getActiveGateway(),
+			m.modelCounts, standby)
 	}
 }
 
@@ -52,7 +72,8 @@ func TestClientPassesOverAFailedStandby(t *testing.T) {
 				*m.gateways[address] = listGatewayFaults(m.now)[name]
 			}
 			m.runFor(4 * time.Second)
-			m.requireTrue(m.getActiveGateway() != "" && !slices.Contains(failed, m.getActiveGateway()) && m.maxLatency <= maxFaultWait,
+			m.requireTrue(m.getActiveGateway() != "" && !slices.Contains(failed, m.getActiveGateway()) &&
+				m.maxLatency <= maxFaultWait,
 				"%s: the client is on %q with counts %+v", name, m.getActiveGateway(), m.modelCounts)
 		}
 	}
@@ -65,13 +86,17 @@ func TestStandbyDialsArePacedAndReturnToTheSecondGateway(t *testing.T) {
 		m := newSiteModel(t, seed, 3)
 		m.notice.SessionCount, m.isIdle = 8000, true
 		m.startClient([]string{"g:0", "g:1", "g:2"})
-		dialsBySecond[m.runUntil(20*time.Second, "a standby is open", func() bool { return m.getStandby() != "" })/time.Second]++
+		dialsBySecond[m.runUntil(20*time.Second, "a standby is open", func() bool {
+			return m.getStandby() != ""
+		})/time.Second]++
 		if seed%10 != 0 {
 			continue
 		}
 		second := m.getStandby()
 		m.gateways[second].isDead = true
-		m.runUntil(40*time.Second, "the third gateway is the standby", func() bool { return m.getStandby() != "" && m.getStandby() != second })
+		m.runUntil(40*time.Second, "the third gateway is the standby", func() bool {
+			return m.getStandby() != "" && m.getStandby() != second
+		})
 		m.gateways[second].isDead = false
 		m.runUntil(35*time.Second, "the second gateway is the standby", func() bool {
 			m.requireTrue(m.getStandby() != "", "the client closed its standby connection before it had another")
@@ -87,7 +112,8 @@ func TestRefusedStandbyDialsBackOff(t *testing.T) {
 	m := startGatewayClient(t, 1, 2, false)
 	m.gateways[m.getStandby()].isFull, m.isIdle = true, true
 	m.runFor(10 * time.Minute)
-	m.requireTrue(m.standbyDialCount >= 2 && m.standbyDialCount <= 6, "%d standby dials in 10 minutes, expected 2 to 6", m.standbyDialCount)
+	m.requireTrue(m.standbyDialCount >= 2 && m.standbyDialCount <= 6, "%d standby dials in 10 minutes, expected 2 to 6",
+		m.standbyDialCount)
 }
 
 // A gateway that is short of CPU reads each socket once in a pass of its queue.
@@ -104,10 +130,12 @@ func TestEquallySlowGatewaysCauseNoDialAndNoMove(t *testing.T) {
 			m.runFor(100 * time.Millisecond)
 			m.gateways[first].isPaused = false
 			m.runFor(5 * tickInterval)
-			m.requireTrue(len(m.sessions) == sessionCount, "the client has %d sessions, expected %d", len(m.sessions), sessionCount)
+			m.requireTrue(len(m.sessions) == sessionCount, "the client has %d sessions, expected %d", len(m.sessions),
+				sessionCount)
 		}
 		m.requireTrue(m.getActiveGateway() == first && m.getStandby() == standby &&
-			m.gatewayDialCount+m.standbyDialCount+m.attachCount+len(m.directDials) == 0, "the counts are %+v", m.modelCounts)
+			m.gatewayDialCount+m.standbyDialCount+m.attachCount+len(m.directDials) == 0, "the counts are %+v",
+			m.modelCounts)
 	}
 }
 
@@ -123,10 +151,13 @@ func TestLateAnswersDoNotKeepAClientOnItsGateway(t *testing.T) {
 			m.runFor(tickInterval)
 			m.gateways[late].isPaused = true
 			m.runUntil(time.Second, "the client has turned to another gateway", func() bool {
-				return m.gatewayDialCount > 0 || m.router.gateways.endpoints.getAddress(m.router.gateways.current.endpoint) != late
+				return m.gatewayDialCount > 0 ||
+					m.router.gateways.endpoints.getAddress(m.router.gateways.current.endpoint) != late
 			})
 			m.gateways[late].isPaused = false
-			m.runUntil(500*time.Millisecond, "another gateway serves", func() bool { return m.getActiveGateway() != late })
+			m.runUntil(500*time.Millisecond, "another gateway serves", func() bool {
+				return m.getActiveGateway() != late
+			})
 			m.requireTrue(m.gatewayDialCount <= 1 && len(m.directDials) == 0, "the counts are %+v", m.modelCounts)
 		}
 	}

@@ -5,14 +5,17 @@ import (
 	"time"
 )
 
-func TestOnlyASlowTransferProlongsTheSilenceTimeout(t *testing.T) {
+func TestOnlyASlowTransferProlongsTheIdleTimeout(t *testing.T) {
 	const stallDuration = 2 * time.Second
-	for transferDuration, expectedAttachCount := range map[time.Duration]int{10 * time.Millisecond: 1, stallDuration: 0} {
+	for transferDuration, expectedAttachCount := range map[time.Duration]int{
+		10 * time.Millisecond: 1, stallDuration: 0,
+	} {
 		s := startSimulation(t, 1, false)
 		s.router.HandleArrivals(s.router.GetActive().ID, s.now, time.Time{}, transferDuration)
 		s.getActiveNode().paused = true
 		s.runFor(stallDuration)
-		s.requireTrue(s.attachCount == expectedAttachCount, "%d attaches after a transfer of %v, expected %d", s.attachCount, transferDuration, expectedAttachCount)
+		s.requireTrue(s.attachCount == expectedAttachCount, "%d attaches after a transfer of %v, expected %d",
+			s.attachCount, transferDuration, expectedAttachCount)
 		s.runUntil(2*stallDuration, "another node serves", func() bool { return s.isServedBy(0) })
 	}
 }
@@ -40,7 +43,8 @@ func TestDrainingBacklogIsNotSentAgain(t *testing.T) {
 	for seed := range uint64(10) {
 		s := startSimulation(t, seed, false)
 		replyCount := s.serveSharedQueue(callerCount, 80*time.Millisecond, 0)
-		s.requireTrue(s.copyCount <= replyCount+callerCount, "%d copies for %d replies, expected one copy of each request", s.copyCount, replyCount)
+		s.requireTrue(s.copyCount <= replyCount+callerCount,
+			"%d copies for %d replies, expected one copy of each request", s.copyCount, replyCount)
 	}
 }
 
@@ -48,11 +52,14 @@ func TestStallTimeoutGrowsBehindOtherClientsUntilAReplyIsPrompt(t *testing.T) {
 	for seed := range uint64(10) {
 		s := startSimulation(t, seed, false)
 		replyCount := s.serveSharedQueue(1, 0, 10*time.Second)
-		s.requireTrue(replyCount >= 10 && s.copyCount <= replyCount+3, "%d copies for %d replies, expected 10 replies and at most 3 other copies", s.copyCount, replyCount)
+		s.requireTrue(replyCount >= 10 && s.copyCount <= replyCount+3,
+			"%d copies for %d replies, expected 10 replies and at most 3 other copies", s.copyCount, replyCount)
 		s.serveSharedQueue(1, 0, 0)
 		s.getActiveNode().isStuck = true
 		s.startRequest()
-		s.runUntil(2*minStallTimeout+10*tickInterval, "the request leaves a stuck node", func() bool { return len(s.requests) == 0 })
+		s.runUntil(2*minStallTimeout+10*tickInterval, "the request leaves a stuck node", func() bool {
+			return len(s.requests) == 0
+		})
 	}
 }
 

@@ -32,9 +32,9 @@ func (w *Waiters[T]) Add(now, deadline time.Time, value T) *Waiter[T] {
 // Remove drops waiter, if it is still waiting.
 func (w *Waiters[T]) Remove(waiter *Waiter[T]) { w.calls.Remove(waiter.element) }
 
-// TakeNext removes and returns the oldest call, or the newest while the oldest has used half of its timeout. In arrival order, a
-// lasting overload would send every call just before its deadline, and none would finish; see journal/overload-simulation.md.
-// There must be a call.
+// TakeNext removes and returns the oldest call, or the newest while the oldest has used half of its timeout. In arrival
+// order, a lasting overload would send every call just before its deadline, and none would finish; see
+// journal/overload-simulation.md. There must be a call.
 func (w *Waiters[T]) TakeNext(now time.Time) T {
 	next := w.calls.Front()
 	if staleAt := next.Value.(*Waiter[T]).staleAt; !staleAt.IsZero() && now.After(staleAt) {

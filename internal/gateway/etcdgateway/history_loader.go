@@ -98,7 +98,8 @@ func (h *history) followPrimary(ctx context.Context) {
 func (h *history) loadMiss(ctx context.Context, index int) {
 	h.mutex.Lock()
 	after := h.misses[index]
-	if h.misses[index] = 0; after == 0 || h.findSegment(nil, after) != nil {
+	h.misses[index] = 0
+	if after == 0 || h.findSegment(nil, after) != nil {
 		h.mutex.Unlock()
 		return
 	}
@@ -139,7 +140,8 @@ func (h *history) fillSegments(ctx context.Context, growing *segment,
 	err := h.upstream.WatchKeys(ctx, growing.keys, after, growing.hasPrevious, func(revisions []protocol.Revision) {
 		var size int
 		growing, size = h.appendRevisions(growing, revisions)
-		if totalSize += size; !shouldContinue(growing.last, totalSize) {
+		totalSize += size
+		if !shouldContinue(growing.last, totalSize) {
 			cancel()
 		}
 	})

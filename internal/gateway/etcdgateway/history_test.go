@@ -49,7 +49,8 @@ func (u *fakeUpstream) WatchKeys(ctx context.Context, keys *kv.KeyRange, after i
 			event := &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte(getKey(after)), ModRevision: after, Version: 1}}
 			if withPrevious {
 				u.previousCount.Add(1)
-				event.Kv.Version, event.PrevKv = 2, &mvccpb.KeyValue{Key: event.Kv.Key, ModRevision: after - 1, Version: 1}
+				event.Kv.Version, event.PrevKv = 2,
+					&mvccpb.KeyValue{Key: event.Kv.Key, ModRevision: after - 1, Version: 1}
 			}
 			if keys == nil || keys.Contains(event.Kv.Key) {
 				revisions = append(revisions, protocol.Revision{Number: after, Events: []*mvccpb.Event{event}})
@@ -101,7 +102,8 @@ func receiveEvents(ctx context.Context, h *history, start, last int64, withPrevi
 		for _, batch := range update.Watches {
 			for _, event := range batch.Events {
 				if event.KV.ModRevision != expected {
-					return fmt.Errorf("a watch from %d got revision %d, expected %d", start, event.KV.ModRevision, expected)
+					return fmt.Errorf("a watch from %d got revision %d, expected %d", start, event.KV.ModRevision,
+						expected)
 				}
 				if withPrevious && event.Previous == nil {
 					return fmt.Errorf("a watch from %d got revision %d without its previous value", start, expected)
@@ -112,7 +114,8 @@ func receiveEvents(ctx context.Context, h *history, start, last int64, withPrevi
 		if len(update.Ended) > 0 {
 			return &update.Ended[0].Error
 		}
-		if isCaughtUp = isCaughtUp || len(update.CaughtUp) > 0; isCaughtUp && update.Progress >= expected {
+		isCaughtUp = isCaughtUp || len(update.CaughtUp) > 0
+		if isCaughtUp && update.Progress >= expected {
 			return fmt.Errorf("a watch from %d got progress %d before revision %d", start, update.Progress, expected)
 		}
 	}

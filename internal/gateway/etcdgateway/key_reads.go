@@ -38,7 +38,8 @@ func newKeyReader(ctx context.Context, executeTxn executeTxnFunc) *keyReader {
 				return nil, err
 			}
 			for index := range chunk {
-				responses = append(responses, &pb.TxnResponse{Header: shared.Header, Responses: shared.Responses[index:][:1]})
+				responses = append(responses,
+					&pb.TxnResponse{Header: shared.Header, Responses: shared.Responses[index:][:1]})
 			}
 		}
 		return responses, nil

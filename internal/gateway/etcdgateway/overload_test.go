@@ -44,7 +44,8 @@ func runCallers(t *testing.T, serve func()) (answerRate int, longestDelay time.D
 			})
 		}
 		callers.Wait()
-		if answerRate = answerCount / 9; limit.usedCount != 0 || limit.waiters.Len() != 0 {
+		answerRate = answerCount / 9
+		if limit.usedCount != 0 || limit.waiters.Len() != 0 {
 			t.Errorf("%d slots are used and %d requests wait, expected none", limit.usedCount, limit.waiters.Len())
 		}
 	})
@@ -87,7 +88,9 @@ func TestSharedReadsGetTheirOwnResults(t *testing.T) {
 				if string(key) == "250" || len(request.Success) > maxSharedReadCount {
 					return nil, errRefused
 				}
-				read := &pb.ResponseOp_ResponseRange{ResponseRange: &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: key}}}}
+				read := &pb.ResponseOp_ResponseRange{
+					ResponseRange: &pb.RangeResponse{Kvs: []*mvccpb.KeyValue{{Key: key}}},
+				}
 				response.Responses = append(response.Responses, &pb.ResponseOp{Response: read})
 			}
 			return response, nil
@@ -97,7 +100,8 @@ func TestSharedReadsGetTheirOwnResults(t *testing.T) {
 			for index := range keyCount {
 				callers.Go(func() {
 					key := fmt.Sprint(index)
-					response, err := reader.executeOp(t.Context(), kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey(key)}})
+					response, err := reader.executeOp(t.Context(),
+						kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey(key)}})
 					if errors.Is(err, errRefused) != (index == 250) ||
 						err == nil && string(response.Responses[0].GetResponseRange().Kvs[0].Key) != key {
 						t.Errorf("the read of key %s returned %v with error %v", key, response, err)
@@ -106,7 +110,8 @@ func TestSharedReadsGetTheirOwnResults(t *testing.T) {
 			}
 			callers.Wait()
 		}
-		if readKeys(250); callCount.Load() > readWorkerCount+3 {
+		readKeys(250)
+		if callCount.Load() > readWorkerCount+3 {
 			t.Errorf("250 reads took %d calls, expected at most %d", callCount.Load(), readWorkerCount+3)
 		}
 		readKeys(251)

@@ -111,7 +111,7 @@ func (s *Server) checkHealth(ctx context.Context) {
 func (s *Server) IsServing() bool { return int64(s.site.Clock.GetTime()) < s.servingUntil.Load() }
 
 // observeClusters logs the changes of the epoch and of each cluster's errors. It also ends the calls that wait for a
-// silent cluster on which the epoch no longer depends, as after a detach or a takeover.
+// unresponsive cluster on which the epoch no longer depends, as after a detach or a takeover.
 func (s *Server) observeClusters(ctx context.Context) {
 	var loggedEpoch protocol.Epoch
 	var hadErrors [2]bool
@@ -171,7 +171,7 @@ func (s *Server) newMember() etcdapi.Member {
 }
 
 func (s *Server) getMemberStatus() etcdapi.MemberStatus {
-	revision := s.site.GetReleasedRevision()
+	revision := s.site.GetVisibleRevision()
 	status := etcdapi.MemberStatus{Keyspace: kv.KeyspaceID(xxh3.HashString(s.config.SiteName)), Term: 1,
 		Revision: kv.Revision(revision), AppliedIndex: uint64(revision), CommitIndex: uint64(revision),
 		DataBytes: s.site.getPrimary().GetStatus().GetDbSize()}

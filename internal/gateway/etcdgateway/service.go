@@ -95,7 +95,7 @@ func (s *service) Do(ctx context.Context, request *kv.Request) (*kv.Response, er
 		return nil, converted
 	}
 	if response.Revision == 0 {
-		response.Revision = kv.Revision(s.gateway.GetReleasedRevision())
+		response.Revision = kv.Revision(s.gateway.GetVisibleRevision())
 	}
 	return response, nil
 }
@@ -110,7 +110,7 @@ func (s *service) selectSlots(request *kv.Request) *slots {
 	return s.readSlots
 }
 
-// executeRequest leaves the response's revision 0 if any that is released will do.
+// executeRequest leaves the response's revision 0 if any that is visible will do.
 func (s *service) executeRequest(ctx context.Context, request *kv.Request) (*kv.Response, error) {
 	switch {
 	case request.GetRevision != nil:

@@ -35,26 +35,27 @@ type link struct {
 	admitted kv.Service
 	// site is the newest state that a gateway has reported, or nil.
 	site atomic.Pointer[replication.Control]
-	// provenAt is when the last successful probe began.
-	provenAt atomic.Pointer[time.Time]
+	// verifiedAt is when the last successful probe began.
+	verifiedAt atomic.Pointer[time.Time]
 }
 
-func (l *link) getProvenAt() time.Time {
-	if provenAt := l.provenAt.Load(); provenAt != nil {
-		return *provenAt
+func (l *link) getVerifiedAt() time.Time {
+	if verifiedAt := l.verifiedAt.Load(); verifiedAt != nil {
+		return *verifiedAt
 	}
 	return time.Time{}
 }
 
-// isProven reports whether the node gets both answers and the site's state from the gateways.
-func (l *link) isProven() bool {
-	return l.site.Load() != nil && time.Since(l.getProvenAt()) < probeInterval+probeTimeout
+// isVerified reports whether the node gets both answers and the site's state from the gateways.
+func (l *link) isVerified() bool {
+	return l.site.Load() != nil && time.Since(l.getVerifiedAt()) < probeInterval+probeTimeout
 }
 
 // needsLink is false for a standalone primary, whose gateways may have been stopped after a cancel.
 func (s *Service) needsLink() bool {
 	own := s.config.Node.GetControl()
-	isAlone := own.IsPrimary(s.config.Cluster) && own.Configuration.Mode == replication.ModeStandalone && s.config.Node.IsServing()
+	isAlone := own.IsPrimary(s.config.Cluster) && own.Configuration.Mode == replication.ModeStandalone &&
+		s.config.Node.IsServing()
 	return !isAlone && len(s.record.listGatewayAddresses()) > 0
 }
 
@@ -131,7 +132,7 @@ func (l *link) sendProbe(ctx context.Context) error {
 	if _, err := l.pool.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}}); err != nil {
 		return fmt.Errorf("read through a gateway: %w", err)
 	}
-	l.provenAt.Store(&startedAt)
+	l.verifiedAt.Store(&startedAt)
 	return nil
 }
 
@@ -145,7 +146,7 @@ func (s *Service) pollGateways(ctx context.Context, l *link, keyspace kv.Keyspac
 		var poller sync.WaitGroup
 		poller.Go(func() { gateways.Run(pollContext) })
 		for wakeup.Sleep(ctx, tickInterval) && slices.Equal(addresses, s.record.listGatewayAddresses()) {
-			if site := s.mergeAnswers(gateways.GetView().GetFresh(), keyspace); site != nil {
+			if site := s.mergeAnswers(gateways.GetView().GetRecent(), keyspace); site != nil {
 				l.site.Store(site)
 			}
 		}

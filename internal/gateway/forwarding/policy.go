@@ -30,12 +30,15 @@ func isRetired(cluster kv.ClusterName, instance replication.InstanceID, own, sit
 func (p *policy) isOtherCluster(name kv.ClusterName) bool { return name != "" && name != p.cluster }
 
 func (p *policy) isStockRequest(request *kv.Request) bool {
-	return request.GroupEpoch == 0 && (request.Group == "" || p.rules != nil && kv.HasEtcdGroup(p.rules.Groups, request.Group))
+	return request.GroupEpoch == 0 &&
+		(request.Group == "" || p.rules != nil && kv.HasEtcdGroup(p.rules.Groups, request.Group))
 }
 
-// forwardsRequest keeps requests local before a retire: a standby relays them itself, and completes them after a rollback.
+// forwardsRequest keeps requests local before a retire: a standby relays them itself, and completes them after a
+// rollback.
 func (p *policy) forwardsRequest(request *kv.Request) bool {
-	return p.isRetired || p.hasBypass && p.isStockRequest(request) && p.isOtherCluster(p.routes.Get(kv.GatewayGroup).Home)
+	return p.isRetired || p.hasBypass && p.isStockRequest(request) &&
+		p.isOtherCluster(p.routes.Get(kv.GatewayGroup).Home)
 }
 
 // forwardsSession moves the watches of stock clients with their group, at the pace of that move.
@@ -44,7 +47,8 @@ func (p *policy) forwardsSession(hello *kv.Hello, isForwarded bool) bool {
 	switch {
 	case p.isRetired:
 		return true
-	case !hello.Unmanaged || !p.isOtherCluster(p.routes.Get(cmp.Or(hello.Group, kv.GatewayGroup)).GetAssignment(hello.Client).Cluster):
+	case !hello.Unmanaged ||
+		!p.isOtherCluster(p.routes.Get(cmp.Or(hello.Group, kv.GatewayGroup)).GetAssignment(hello.Client).Cluster):
 		return false
 	}
 	return p.isGatewayServing || isForwarded && !p.isLocalServing

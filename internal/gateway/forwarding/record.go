@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -12,10 +14,39 @@ import (
 // FileName is the file of a data directory that holds Config.Stored.
 const FileName = "topology.json"
 
-// record is all that a node needs in order to forward. It is stored outside the log, which a node without a quorum cannot extend.
+// record is all that a node needs in order to forward. It is stored outside the log, which a node without a quorum
+// cannot extend.
 type record struct {
 	Keyspace kv.KeyspaceID        `json:"keyspace"`
 	Topology replication.Topology `json:"topology"`
+}
+
+// recordFile is the content of FileName. Damage inside a string leaves valid JSON, and only a higher topology version
+// would replace the record.
+type recordFile struct {
+	// Checksum is the XXH3 hash of Record.
+	Checksum uint64          `json:"checksum"`
+	Record   json.RawMessage `json:"record"`
+}
+
+func encodeRecord(r record) ([]byte, error) {
+	encoded, err := json.Marshal(r)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(recordFile{Checksum: xxh3.Hash(encoded), Record: encoded})
+}
+
+func decodeRecord(contents []byte) (r record, err error) {
+	var file recordFile
+	if err := json.Unmarshal(contents, &file); err != nil {
+		return r, err
+	}
+	if actual := xxh3.Hash(file.Record); actual != file.Checksum {
+		return r, fmt.Errorf("the record's checksum is %d, expected %d", actual, file.Checksum)
+	}
+	err = json.Unmarshal(file.Record, &r)
+	return r, err
 }
 
 // recordKeeper holds the newest record that the node has seen, and saves it.
@@ -32,8 +63,8 @@ func newRecordKeeper(config Config) *recordKeeper {
 	if config.Stored == nil {
 		return k
 	}
-	var stored record
-	if err := json.Unmarshal(config.Stored, &stored); err != nil {
+	stored, err := decodeRecord(config.Stored)
+	if err != nil {
 		config.Logger.Warn("ignoring a corrupt file; the log has a topology too", "file", FileName, "error", err)
 		return k
 	}
@@ -100,10 +131,11 @@ func (k *recordKeeper) saveIfChanged() {
 	k.mutex.Lock()
 	newest, saved := k.newest, k.saved
 	k.mutex.Unlock()
-	if newest.Topology.Version == 0 || newest.Keyspace == saved.Keyspace && newest.Topology.Version == saved.Topology.Version {
+	if newest.Topology.Version == 0 ||
+		newest.Keyspace == saved.Keyspace && newest.Topology.Version == saved.Topology.Version {
 		return
 	}
-	encoded, err := json.Marshal(newest)
+	encoded, err := encodeRecord(newest)
 	if err == nil {
 		err = k.save(encoded)
 	}

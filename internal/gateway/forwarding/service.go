@@ -79,7 +79,9 @@ type decision struct {
 
 // New returns a Service that passes everything to the node until Run has been called.
 func New(config Config) *Service {
-	s := &Service{config: config, record: newRecordKeeper(config), queue: admission.NewQueue(), sessions: map[*session]struct{}{}}
+	s := &Service{
+		config: config, record: newRecordKeeper(config), queue: admission.NewQueue(), sessions: map[*session]struct{}{},
+	}
 	s.current.Store(&decision{active: sideRequests{}.renew(time.Now())})
 	return s
 }
@@ -111,7 +113,7 @@ func (s *Service) updateDecision() {
 		next.cluster, next.routes = s.config.Cluster, own.Routes
 		next.isRetired = isRetired(s.config.Cluster, s.config.Node.GetInstance(), own, next.link.site.Load())
 		next.isGatewayServing = next.link.pool.IsServing()
-		next.hasBypass = next.isGatewayServing && next.link.getProvenAt().After(s.servedAt)
+		next.hasBypass = next.isGatewayServing && next.link.getVerifiedAt().After(s.servedAt)
 	}
 	previous := s.publishDecision(next, now)
 	if next.isRetired != previous.isRetired {
@@ -219,7 +221,7 @@ func (s *Service) FillStatus(status *replication.Status) {
 		report.Problem = *problem
 	}
 	if current.link != nil {
-		report.IsReady = report.Problem == "" && current.isGatewayServing && current.link.isProven()
+		report.IsReady = report.Problem == "" && current.isGatewayServing && current.link.isVerified()
 		status.LibraryHosts = current.link.pool.ListLibraryHosts()
 	}
 	status.Forwarding = report

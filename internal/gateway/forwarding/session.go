@@ -196,7 +196,7 @@ func (s *session) switchSide(service kv.Service, hello kv.Hello, isForwarded boo
 		message.Attach = append(message.Attach, w.request)
 	}
 	if err := next.Send(&message); err != nil {
-		next.Close() // Receive then ends the stream, whose watches would otherwise be silent.
+		next.Close() // Receive then ends the stream, whose watches would otherwise be unresponsive.
 		return err
 	}
 	return nil

@@ -26,12 +26,16 @@ func (m *modelStore) Do(context.Context, *kv.Request) (*kv.Response, error) {
 }
 
 func (m *modelStore) Open(kv.Hello) (kv.Session, error) {
-	return &modelSide{store: m, isGateway: m.random.IntN(2) == 0, cursors: map[kv.WatchID]kv.Revision{}, listed: map[kv.WatchID]bool{}}, nil
+	return &modelSide{
+		store: m, isGateway: m.random.IntN(2) == 0, cursors: map[kv.WatchID]kv.Revision{},
+		listed: map[kv.WatchID]bool{},
+	}, nil
 }
 
 func (m *modelStore) getHead() kv.Revision { return kv.Revision(len(m.eventOwners) - 1) }
 
-// modelSide advances each watch by a random amount. A gateway lists a watch in CaughtUp at once, and a node at the head.
+// modelSide advances each watch by a random amount. A gateway lists a watch in CaughtUp at once, and a node at the
+// head.
 type modelSide struct {
 	store     *modelStore
 	isGateway bool
@@ -123,7 +127,8 @@ func TestSwitchLeavesNoGapRepeatOrFalseProgress(t *testing.T) {
 			testsupport.RequireNoError(t, s.switchSide(store, s.hello, true))
 			// An earlier start would be safe, but a compaction could end it.
 			for _, request := range store.attached {
-				if cursor := receiver.cursors[request.ID]; request.StartRevision <= cursor || receiver.listed[request.ID] && !request.Resume {
+				if cursor := receiver.cursors[request.ID]; request.StartRevision <= cursor ||
+					receiver.listed[request.ID] && !request.Resume {
 					t.Fatalf("seed %d: a watch with cursor %d continues as %+v", seed, cursor, request)
 				}
 			}
@@ -136,7 +141,8 @@ func TestSwitchLeavesNoGapRepeatOrFalseProgress(t *testing.T) {
 			if id := kv.WatchID(step/10 + 1); step%10 == 0 && id <= watchCount {
 				start := 1 + kv.Revision(random.IntN(int(store.getHead())))
 				receiver.cursors[id] = start - 1
-				testsupport.RequireNoError(t, s.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{{ID: id, StartRevision: start}}}))
+				testsupport.RequireNoError(t,
+					s.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{{ID: id, StartRevision: start}}}))
 			}
 			update, err := s.Receive(t.Context())
 			testsupport.RequireNoError(t, err)

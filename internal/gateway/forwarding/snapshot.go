@@ -35,7 +35,9 @@ func (s *Service) WriteSnapshot(ctx context.Context, output io.Writer) error {
 }
 
 // copyGatewaySnapshot uses etcd's API, because the v1 protocol gives a node's certificate no backup.
-func (s *Service) copyGatewaySnapshot(ctx context.Context, output io.Writer, address string) (hasWritten bool, _ error) {
+func (s *Service) copyGatewaySnapshot(
+	ctx context.Context, output io.Writer, address string,
+) (hasWritten bool, _ error) {
 	// Config.Dial adds any TLS.
 	conn, err := grpc.NewClient("passthrough:///"+address,
 		grpc.WithContextDialer(s.config.Dial), grpc.WithTransportCredentials(insecure.NewCredentials()))

@@ -40,7 +40,9 @@ func TestBacklogWaitsInTheGatewayAndBlocksNoOtherKind(t *testing.T) {
 		}
 	}
 	getWaitingCount := func() int64 { return gateway.GetStatus().Nodes[0].WaitingCount }
-	waitUntil(t, "each read runs or waits", func() bool { return node.runningCount.Load()+getWaitingCount() == readCount })
+	waitUntil(t, "each read runs or waits", func() bool {
+		return node.runningCount.Load()+getWaitingCount() == readCount
+	})
 	runningCount := node.runningCount.Load()
 	if runningCount > maxRunningCount {
 		t.Errorf("the node holds %d of %d reads; expected at most %d", runningCount, readCount, maxRunningCount)
@@ -48,7 +50,9 @@ func TestBacklogWaitsInTheGatewayAndBlocksNoOtherKind(t *testing.T) {
 	waitUntil(t, "the clients know of the wait", func() bool { return connection.GetState().Delay > 0 })
 
 	requireEcho(t, sameGroup, []byte("value"))
-	for _, request := range []*kv.Request{{Renew: &kv.RenewRequest{}}, {GetRevision: &kv.RevisionRequest{}, Monotonic: true}} {
+	for _, request := range []*kv.Request{
+		{Renew: &kv.RenewRequest{}}, {GetRevision: &kv.RevisionRequest{}, Monotonic: true},
+	} {
 		_, err := sameGroup.Do(newContext(t), request)
 		testsupport.RequireNoError(t, err)
 	}
@@ -63,7 +67,8 @@ func TestBacklogWaitsInTheGatewayAndBlocksNoOtherKind(t *testing.T) {
 	close(node.released)
 	calls.Wait()
 	if expected := int64(readCount + 4); node.totalCount.Load() != expected {
-		t.Errorf("the node got %d requests; expected %d, without the one that was cancelled in the gateway", node.totalCount.Load(), expected)
+		t.Errorf("the node got %d requests; expected %d, without the one that was cancelled in the gateway",
+			node.totalCount.Load(), expected)
 	}
 }
 
@@ -79,11 +84,15 @@ func dialRawClient(t testing.TB, gateway testGateway, node *mockNode) rawClient 
 	testsupport.RequireNoError(t, err)
 	c := rawClient{wirev1.NewClientTransport(conn), t}
 	t.Cleanup(c.Close)
-	c.writeMessage(mux.Header{Type: mux.FrameOpen}, mux.GatewayFormat, &mux.Opening{Version: version.Current, IsToGateway: true})
+	c.writeMessage(mux.Header{Type: mux.FrameOpen}, mux.GatewayFormat,
+		&mux.Opening{Version: version.Current, IsToGateway: true})
 	// This also reads the gateway's HTTP/2 window.
 	c.readUntil(mux.FrameAccept)
 	c.writeMessage(mux.Header{Type: mux.FrameOpen, Session: 1}, mux.GatewayFormat,
-		&mux.Opening{Version: version.Current, Hello: &kv.Hello{}, Target: &mux.Target{Address: node.address, Format: node.format}})
+		&mux.Opening{
+			Version: version.Current, Hello: &kv.Hello{},
+			Target: &mux.Target{Address: node.address, Format: node.format},
+		})
 	return c
 }
 
@@ -93,7 +102,8 @@ func (c rawClient) writeMessage(header mux.Header, format codec.Format, value an
 }
 
 func (c rawClient) writeRead(id int, replyBytes int) {
-	c.writeMessage(mux.Header{Type: mux.FrameRequest, Method: mux.MethodDo, Session: 1, ID: mux.CallID(id)}, codec.V2, newRead(replyBytes))
+	c.writeMessage(mux.Header{Type: mux.FrameRequest, Method: mux.MethodDo, Session: 1, ID: mux.CallID(id)}, codec.V2,
+		newRead(replyBytes))
 }
 
 func (c rawClient) readUntil(frameType mux.FrameType) mux.Frame {
@@ -116,7 +126,8 @@ func TestClientThatNeverReadsHoldsOnlyItsShare(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			node := startNode(t, codec.V2)
-			gateway := startGatewayOn(t, listenOnLoopback(t), budget.Limits{poolBytes, poolBytes, poolBytes}, newConfig(node))
+			gateway := startGatewayOn(t, listenOnLoopback(t), budget.Limits{poolBytes, poolBytes, poolBytes},
+				newConfig(node))
 			other, _ := openSession(t, dialGateway(t, gateway.address, nil), node, kv.Hello{})
 			stalled := dialRawClient(t, gateway, node)
 			for id := range test.callCount {
@@ -124,10 +135,12 @@ func TestClientThatNeverReadsHoldsOnlyItsShare(t *testing.T) {
 			}
 			waitUntil(t, "the node has answered, or the client is evicted", func() bool {
 				usage := gateway.budget.GetUsage()
-				if usedBytes := usage.Used[budget.Requests] + usage.Used[budget.Replies]; usedBytes > int64(test.maxUsedBytes) {
+				if usedBytes := usage.Used[budget.Requests] +
+					usage.Used[budget.Replies]; usedBytes > int64(test.maxUsedBytes) {
 					t.Fatalf("the gateway holds %d bytes; expected at most %d", usedBytes, test.maxUsedBytes)
 				}
-				isHeldByNode := node.budgets.Clients.GetUsage().Used[budget.Requests] > 50*largeBytes && node.runningCount.Load() == 0
+				isHeldByNode := node.budgets.Clients.GetUsage().Used[budget.Requests] > 50*largeBytes &&
+					node.runningCount.Load() == 0
 				return usage.EvictedCount == int64(test.evictedCount) && (isHeldByNode || test.evictedCount > 0)
 			})
 			for round := range 10 {
@@ -135,7 +148,8 @@ func TestClientThatNeverReadsHoldsOnlyItsShare(t *testing.T) {
 			}
 			stalled.Close()
 			waitUntil(t, "both servers have freed the memory", func() bool {
-				return gateway.budget.GetUsage().Used == budget.Limits{} && node.budgets.Clients.GetUsage().Used == budget.Limits{}
+				return gateway.budget.GetUsage().Used == budget.Limits{} &&
+					node.budgets.Clients.GetUsage().Used == budget.Limits{}
 			})
 		})
 	}
@@ -177,7 +191,8 @@ func TestInvalidFramesEndOnlyTheirClient(t *testing.T) {
 	} {
 		invalid := dialRawClient(t, gateway, node)
 		invalid.writeRead(1, 0)
-		testsupport.RequireNoError(t, invalid.Write(invalid.AppendFrame(nil, mux.Frame{Header: header, Payload: []byte{0xff}})))
+		testsupport.RequireNoError(t,
+			invalid.Write(invalid.AppendFrame(nil, mux.Frame{Header: header, Payload: []byte{0xff}})))
 		var cause kv.Error
 		testsupport.RequireNoError(t, mux.GatewayFormat.Unmarshal(invalid.readUntil(mux.FrameClose).Payload, &cause))
 		if cause.Code != kv.CodeInvalidRequest {

@@ -14,8 +14,9 @@ import (
 var errNoRoom = kv.NewError(kv.CodeUnavailable,
 	"the connection's requests in progress exceed its share of the gateway's memory budget")
 
-// maxTicketCount is the credit that a node gives every session for each class, however many there are. The backlog bounds the
-// sum of those. The node's credit bounds a session's further calls, so one that does not read holds few of its group's slots.
+// maxTicketCount is the credit that a node gives every session for each class, however many there are. The backlog
+// bounds the sum of those. The node's credit bounds a session's further calls, so one that does not read holds few of
+// its group's slots.
 const maxTicketCount = 2
 
 func getClass(class mux.RequestClass) admission.Class {
@@ -77,7 +78,8 @@ func (k *call) enterBacklog(class admission.Class) bool {
 	}
 	k.ticketCount = &s.ticketCounts[class]
 	*k.ticketCount++
-	return s.link.backlog.Add(&k.ticket, s.group, class, costFactor*(1+admission.GetCost(k.request.GetSize())), time.Now)
+	return s.link.backlog.Add(&k.ticket, s.group, class, costFactor*(1+admission.GetCost(k.request.GetSize())),
+		time.Now)
 }
 
 func (k *call) sendRequest() {

@@ -33,7 +33,8 @@ type client struct {
 	wasToldToMove  atomic.Bool
 
 	mutex sync.Mutex
-	// sessions holds each one until its node has ended it, so a client cannot fill a link with sessions that are closing.
+	// sessions holds each one until its node has ended it, so a client cannot fill a link with sessions that are
+	// closing.
 	sessions []*session
 }
 
@@ -136,9 +137,11 @@ func (c *client) addSession(id mux.SessionID, body mux.Payload) error {
 	err := mux.GatewayFormat.Unmarshal(body.JoinBlocks(), &opening)
 	switch {
 	case err != nil || opening.Hello == nil || opening.Target == nil:
-		return kv.NewError(kv.CodeInvalidRequest, "the open frame of session %d is invalid, or lacks its Hello or Target", id)
+		return kv.NewError(kv.CodeInvalidRequest,
+			"the open frame of session %d is invalid, or lacks its Hello or Target", id)
 	case opening.Hello.Identity != "" || opening.Hello.IsMonitor:
-		return kv.NewError(kv.CodePermissionDenied, "a client is not permitted to set Hello.Identity or Hello.IsMonitor")
+		return kv.NewError(kv.CodePermissionDenied,
+			"a client is not permitted to set Hello.Identity or Hello.IsMonitor")
 	}
 	if err := mux.CheckVersion("the caller", opening.Version, version.Oldest); err != nil {
 		return err
@@ -151,7 +154,8 @@ func (c *client) addSession(id mux.SessionID, body mux.Payload) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.sessions) == mux.MaxGatewaySessionCount {
-		return kv.NewError(kv.CodeLimitExceeded, "the connection has reached its limit of %d sessions", mux.MaxGatewaySessionCount)
+		return kv.NewError(kv.CodeLimitExceeded, "the connection has reached its limit of %d sessions",
+			mux.MaxGatewaySessionCount)
 	}
 	s, err := openSession(c, id, connected, &opening)
 	if err == nil {

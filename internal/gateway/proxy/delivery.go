@@ -43,7 +43,8 @@ func (c *client) sendMessage(next mux.Message, kind budget.Kind) {
 func (c *client) queueClose(id mux.SessionID, cause *kv.Error) {
 	reason := *cause
 	reason.Message = reason.Message[:min(len(reason.Message), maxCloseMessageBytes)]
-	c.queueMessage(mux.EncodeMessage(mux.GatewayFormat, mux.Header{Type: mux.FrameClose, Session: id}, &reason), budget.Requests)
+	c.queueMessage(mux.EncodeMessage(mux.GatewayFormat, mux.Header{Type: mux.FrameClose, Session: id}, &reason),
+		budget.Requests)
 }
 
 // scheduleFlush leaves the system call to a worker, so that a link's read loop makes none.

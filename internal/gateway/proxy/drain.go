@@ -16,8 +16,9 @@ const (
 	leaveTimeout = 5 * time.Second
 )
 
-// Drain refuses new clients, closes the standby connections, and tells 2,500 of the others a second to leave. It carries the sessions of each for 5 s
-// more, and then closes its connection. It returns when no client is left, or when ctx ends.
+// Drain refuses new clients, closes the standby connections, and tells 2,500 of the others a second to leave. It
+// carries the sessions of each for 5 s more, and then closes its connection. It returns when no client is left, or when
+// ctx ends.
 func (p *Proxy) Drain(ctx context.Context) {
 	p.mutex.Lock()
 	p.isDraining = true

@@ -16,31 +16,33 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-func TestSilentNodeEndsOnlyItsSessions(t *testing.T) {
-	silent, other := startNode(t, codec.V1), startNode(t, codec.V2)
-	gateway := startDetectingGateway(t, silent, other)
+func TestUnresponsiveNodeEndsOnlyItsSessions(t *testing.T) {
+	unresponsive, other := startNode(t, codec.V1), startNode(t, codec.V2)
+	gateway := startDetectingGateway(t, unresponsive, other)
 	connection := dialGateway(t, gateway.address, nil)
-	session, _ := openSession(t, connection, silent, kv.Hello{})
+	session, _ := openSession(t, connection, unresponsive, kv.Hello{})
 	otherSession, _ := openSession(t, connection, other, kv.Hello{})
 	stalls, blockedAt := testsupport.StartStallMeter(t), time.Now()
-	silent.gate.SetBlocked(true)
+	unresponsive.gate.SetBlocked(true)
 	_, err := session.Do(newContext(t), newPut(nil))
-	if elapsed := time.Since(blockedAt) - 3*stalls.SumStalls(blockedAt, time.Now()); err == nil || elapsed > 900*time.Millisecond {
-		t.Errorf("the call ended after %v with %v; expected an error before a direct client would give up", elapsed, err)
+	if elapsed := time.Since(blockedAt) - 3*stalls.SumStalls(blockedAt, time.Now()); err == nil ||
+		elapsed > 900*time.Millisecond {
+		t.Errorf("the call ended after %v with %v; expected an error before a direct client would give up", elapsed,
+			err)
 	}
-	requireEnd(t, session, kv.CodeUnavailable, "has been silent")
-	requireRefusal(t, connection, silent, kv.Hello{}, kv.CodeUnavailable, silent.address)
+	requireEnd(t, session, kv.CodeUnavailable, "has been unresponsive")
+	requireRefusal(t, connection, unresponsive, kv.Hello{}, kv.CodeUnavailable, unresponsive.address)
 	requireEcho(t, otherSession, []byte("value"))
 	if connection.GetState().IsCutOff {
 		t.Error("the gateway is cut off, although one node serves")
 	}
 
-	silent.gate.SetBlocked(false)
+	unresponsive.gate.SetBlocked(false)
 	waitUntil(t, "the gateway has both nodes again", func() bool {
 		nodes := gateway.GetStatus().Nodes
 		return nodes[0].Problem == "" && nodes[1].Problem == ""
 	})
-	session, _ = openSession(t, connection, silent, kv.Hello{})
+	session, _ = openSession(t, connection, unresponsive, kv.Hello{})
 	requireEcho(t, session, []byte("value"))
 }
 
@@ -67,6 +69,20 @@ func TestGatewayWithoutAServingNodeTellsItsClients(t *testing.T) {
 	}
 }
 
+func TestCutOffStatePrecedesTheEndOfTheSessions(t *testing.T) {
+	t.Parallel()
+	nodes := []*mockNode{startNode(t, codec.V1), startNode(t, codec.V2), startNode(t, codec.V2)}
+	connection := dialGateway(t, startDetectingGateway(t, nodes...).address, nil)
+	waitUntil(t, "the gateway serves", func() bool { return !connection.GetState().IsCutOff })
+	session, _ := openSession(t, connection, nodes[0], kv.Hello{})
+	for _, node := range nodes {
+		node.gate.SetBlocked(true)
+	}
+	if _, err := session.Do(newContext(t), newPut(nil)); err == nil || !connection.GetState().IsCutOff {
+		t.Errorf("the call returned %v with the state %+v, expected an error and IsCutOff", err, connection.GetState())
+	}
+}
+
 func TestGatewayProbesAStoreThatHangsBeforeItsFirstUpdate(t *testing.T) {
 	t.Parallel()
 	node := startNode(t, codec.V2)
@@ -83,7 +99,7 @@ func TestPongsDoNotHideAHungStore(t *testing.T) {
 	session, _ := openSession(t, dialGateway(t, startDetectingGateway(t, node).address, nil), node, kv.Hello{})
 	stalls, hungAt := testsupport.StartStallMeter(t), time.Now()
 	node.isHung.Store(true)
-	requireEnd(t, session, kv.CodeUnavailable, "has been silent")
+	requireEnd(t, session, kv.CodeUnavailable, "has been unresponsive")
 	if elapsed := time.Since(hungAt) - 3*stalls.SumStalls(hungAt, time.Now()); elapsed > 1600*time.Millisecond {
 		t.Errorf("the session ended after %v; expected at most 1.6s", elapsed)
 	}
@@ -111,7 +127,8 @@ func acceptAsOldNode(conn net.Conn) {
 	transport, err := wirev2.NewServerTransport(conn, socket.NewReader(conn))
 	if err == nil {
 		payload := codec.V2.Append(nil, &mux.Acceptance{Version: version.Version3})
-		err = transport.Write(transport.AppendFrame(nil, mux.Frame{Header: mux.Header{Type: mux.FrameAccept}, Payload: payload}))
+		err = transport.Write(transport.AppendFrame(nil,
+			mux.Frame{Header: mux.Header{Type: mux.FrameAccept}, Payload: payload}))
 	}
 	for err == nil {
 		_, err = transport.ReadFrame()
@@ -128,7 +145,8 @@ func TestNodeWithoutMultiplexingIsIncompatible(t *testing.T) {
 		}
 	}()
 	old := &mockNode{format: codec.V2, address: listener.Addr().String()}
-	requireRefusal(t, dialGateway(t, startGateway(t, old).address, nil), old, kv.Hello{}, kv.CodeIncompatible, "upgrade it")
+	requireRefusal(t, dialGateway(t, startGateway(t, old).address, nil), old, kv.Hello{}, kv.CodeIncompatible,
+		"upgrade it")
 }
 
 func TestDrainIsPacedAndCarriesSessionsMeanwhile(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/network/socket"
+	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -47,7 +48,8 @@ func (p *Proxy) runChecks() {
 		p.addLinks(&sample)
 		load := meter.RecordSample(sample)
 		p.slowness.Store(int64(load.Slowness))
-		// A gateway does not decode requests, so it delays no read. Its clients wait longer only if most gateways are late.
+		// A gateway does not decode requests, so it delays no read. Its clients wait longer only if most gateways are
+		// late.
 		load.ReadDelay, load.Delay = 0, load.SharedDelay
 		isSlow, share := shedder.RecordLoad(load, sample.SharedSlowness, admission.SweepInterval)
 		p.updateState(load, isSlow)
@@ -72,34 +74,63 @@ func (p *Proxy) addLinks(sample *admission.Sample) {
 	}
 }
 
-// updateState also sweeps the backlog of each link.
-func (p *Proxy) updateState(load admission.NodeLoad, isSlow bool) {
-	now, isCutOff := time.Now(), true
-	readUntil := now.Add(-socket.GetInputLag())
-	var backlog admission.GroupLoad
+// isCutOff reports whether no link reaches a serving node. The links of a gateway that is cut off fail one after
+// another, so just after a failure an idle link counts as failed too. The caller holds the mutex.
+func (p *Proxy) isCutOff() bool {
+	readUntil := time.Now().Add(-socket.GetInputLag())
+	hasRecentFailure := time.Since(p.linkFailedAt) < p.config.IdleTimeout
 	for _, known := range *p.nodes.Load() {
-		if connected, err := known.getLink(); err == nil {
-			backlog.QueueDelay = max(backlog.QueueDelay, connected.sweepBacklog(now))
-			isCutOff = isCutOff && readUntil.Sub(*connected.servedAt.Load()) > servingTimeout
+		connected, err := known.getLink()
+		if err != nil || connected.connection.Err() != nil {
+			continue
+		}
+		isIdle := hasRecentFailure && readUntil.Sub(connected.connection.GetLastArrival()) > p.config.IdleTimeout
+		if !isIdle && readUntil.Sub(*connected.servedAt.Load()) <= servingTimeout {
+			return false
 		}
 	}
-	load.ActiveSessionCount = p.countClients()
-	flow := admission.GetFlow(0, kv.Flow{}, admission.SessionLoad{}, backlog, load)
+	return true
+}
 
+// changeState calls change with the mutex held, and updates IsCutOff. It returns the previous state.
+func (p *Proxy) changeState(change func(*mux.GatewayState)) *mux.GatewayState {
 	p.mutex.Lock()
 	previous := p.state.Load()
 	state := *previous
-	state.HeartbeatInterval, state.Delay, state.IsCutOff = flow.HeartbeatInterval, flow.Delay, isCutOff
-	state.IsSlow = isSlow
+	change(&state)
+	state.IsCutOff = p.isCutOff()
 	if state != *previous {
 		p.state.Store(&state)
 	}
 	p.mutex.Unlock()
-	if isCutOff != previous.IsCutOff {
+	if state.IsCutOff != previous.IsCutOff {
 		for _, connected := range p.listClients() {
 			connected.scheduleFlush(false)
 		}
 	}
+	return previous
+}
+
+// recordLinkFailure precedes the ends of the link's sessions. If their clients learned only later that the gateway is
+// cut off, each would first try its other nodes.
+func (p *Proxy) recordLinkFailure() {
+	p.changeState(func(*mux.GatewayState) { p.linkFailedAt = time.Now() })
+}
+
+// updateState also sweeps the backlog of each link.
+func (p *Proxy) updateState(load admission.NodeLoad, isSlow bool) {
+	now := time.Now()
+	var backlog admission.GroupLoad
+	for _, known := range *p.nodes.Load() {
+		if connected, err := known.getLink(); err == nil {
+			backlog.QueueDelay = max(backlog.QueueDelay, connected.sweepBacklog(now))
+		}
+	}
+	load.ActiveSessionCount = p.countClients()
+	flow := admission.GetFlow(0, kv.Flow{}, admission.SessionLoad{}, backlog, load)
+	previous := p.changeState(func(state *mux.GatewayState) {
+		state.HeartbeatInterval, state.Delay, state.IsSlow = flow.HeartbeatInterval, flow.Delay, isSlow
+	})
 	if previous.IsSlow && !isSlow {
 		for _, connected := range p.listClients() {
 			connected.shouldMove.Store(false)

@@ -39,6 +39,8 @@ type link struct {
 	roundTrip atomic.Int64
 	// ctx ends when the topology drops the node.
 	ctx context.Context
+	// failureOnce guards Proxy.recordLinkFailure.
+	failureOnce sync.Once
 
 	// mutex also guards the link's sessions and their calls.
 	mutex sync.Mutex
@@ -52,7 +54,7 @@ func newLink(ctx context.Context, p *Proxy, connection wire.Multiplexer, format 
 	l := &link{ctx: ctx, proxy: p, connection: connection, outbox: connection.GetOutbox(), format: format}
 	l.pacer.Outbox = l.outbox
 	l.servedAt.Store(new(time.Time))
-	l.backlog.RefillTurns(unlimitedProcessorCount)
+	l.backlog.RefillTokens(unlimitedProcessorCount)
 	return l
 }
 
@@ -75,7 +77,7 @@ func (l *link) scheduleFlush() {
 // RunTask implements wakeup.Task.
 func (l *link) RunTask() {
 	l.isFlushScheduled.Store(false)
-	if l.pacer.TakeTurn(int(l.sessionCount.Load())) {
+	if l.pacer.TakeToken(int(l.sessionCount.Load()), len(l.proxy.state.Load().Topology.Gateways)) {
 		l.outbox.Flush()
 	}
 }
@@ -105,7 +107,7 @@ func (l *link) sweepBacklog(now time.Time) time.Duration {
 		refusal.RetryAfter = admission.RetryDelay
 		ticket.Value.refuse(refusal)
 	}
-	l.backlog.RefillTurns(unlimitedProcessorCount)
+	l.backlog.RefillTokens(unlimitedProcessorCount)
 	l.startWaitingCalls()
 	l.queueDelay = 0
 	for _, load := range l.backlog.ListLoads() {

@@ -16,8 +16,8 @@ const (
 	dialInterval = 100 * time.Millisecond
 	// The timeout of a dial doubles each time that it passes, so that a link with a long round trip still connects.
 	minDialTimeout, maxDialTimeout = time.Second, 4 * time.Second
-	// Twice the delay that a node announces adds to Config.SilenceTimeout, up to maxSilenceMargin.
-	defaultSilenceTimeout, maxSilenceMargin = 350 * time.Millisecond, 1600 * time.Millisecond
+	// Twice the delay that a node announces adds to Config.IdleTimeout, up to maxIdleTimeMargin.
+	defaultIdleTimeout, maxIdleTimeMargin = 350 * time.Millisecond, 1600 * time.Millisecond
 	// probeInterval separates a node's answer from the next question whether it is serving.
 	probeInterval = 250 * time.Millisecond
 )
@@ -42,7 +42,9 @@ type dialResult struct {
 func startNode(p *Proxy, cluster kv.ClusterName, target mux.Target) *node {
 	ctx, cancel := context.WithCancel(p.ctx)
 	n := &node{proxy: p, cluster: cluster, target: target, cancel: cancel}
-	n.current.Store(&dialResult{err: kv.NewError(kv.CodeUnavailable, "the gateway has not yet reached %s", target.Address)})
+	n.current.Store(&dialResult{
+		err: kv.NewError(kv.CodeUnavailable, "the gateway has not yet reached %s", target.Address),
+	})
 	p.tasks.Go(func() { n.maintainLink(ctx) })
 	return n
 }
@@ -77,7 +79,7 @@ func (n *node) maintainLink(ctx context.Context) {
 // serveLink returns why connection has ended.
 func (n *node) serveLink(ctx context.Context, connection wire.Multiplexer) error {
 	defer context.AfterFunc(ctx, connection.Close)()
-	connection.SetSilenceTimeout(n.proxy.config.SilenceTimeout)
+	connection.SetIdleTimeout(n.proxy.config.IdleTimeout)
 	connected := newLink(ctx, n.proxy, connection, n.target.Format)
 	n.current.Store(&dialResult{link: connected})
 	for {
@@ -130,7 +132,8 @@ func (n *node) probeNode(ctx context.Context, connected *link) {
 		}
 		if update.Flow != nil {
 			connected.medianSlowness.Store(int64(update.Flow.GatewaySlowness))
-			connected.connection.SetSilenceTimeout(n.proxy.config.SilenceTimeout + min(2*update.Flow.Delay, maxSilenceMargin))
+			connected.connection.SetIdleTimeout(n.proxy.config.IdleTimeout + min(2*update.Flow.Delay,
+				maxIdleTimeMargin))
 		}
 		n.wasTried.Store(true)
 	}

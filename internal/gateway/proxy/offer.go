@@ -50,6 +50,8 @@ func (s *session) sendGrant(id mux.CallID, size int64) {
 		s.grants = map[mux.CallID]int64{}
 	}
 	s.grants[id] = size
-	s.link.outbox.QueueMessage(mux.Message{Header: mux.Header{Type: mux.FrameGrant, Session: s.linkID, ID: id}, Priority: true})
+	s.link.outbox.QueueMessage(mux.Message{
+		Header: mux.Header{Type: mux.FrameGrant, Session: s.linkID, ID: id}, Priority: true,
+	})
 	s.link.scheduleFlush()
 }

@@ -30,8 +30,8 @@ type Config struct {
 	Topology kv.Topology
 	// Dial connects to the nodes. It is network.DialTCP if nil.
 	Dial network.DialFunc
-	// SilenceTimeout is how long a node that announces no delay may send nothing after a ping. 0 means 350 ms.
-	SilenceTimeout time.Duration
+	// IdleTimeout is how long a node that announces no delay may send nothing after a ping. 0 means 350 ms.
+	IdleTimeout time.Duration
 	// Logger, which may be nil, gets each loss of a node.
 	Logger *slog.Logger
 }
@@ -56,11 +56,12 @@ type Proxy struct {
 	// A connection is in clients, or else in standbys until it is activated or evicted.
 	clients, standbys map[*client]struct{}
 	isDraining        bool
+	linkFailedAt      time.Time
 }
 
 // Start returns a Proxy once it has tried each node, or after 1 s. The caller must call Close.
 func Start(config Config) *Proxy {
-	config.SilenceTimeout = cmp.Or(config.SilenceTimeout, defaultSilenceTimeout)
+	config.IdleTimeout = cmp.Or(config.IdleTimeout, defaultIdleTimeout)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	p := &Proxy{config: config, clients: map[*client]struct{}{}, standbys: map[*client]struct{}{}}
 	p.ctx, p.cancel = context.WithCancel(context.Background())

@@ -30,10 +30,12 @@ func TestSessionsReachNodesOfBothVersionsInOrder(t *testing.T) {
 		for _, node := range nodes {
 			hello := kv.Hello{Client: kv.ClientID(clientIndex), Group: "group", Address: "forged"}
 			session, backend := openSession(t, connection, node, hello)
-			if actual := backend.hello; actual.Client != hello.Client || actual.Group != hello.Group || actual.Address == hello.Address {
+			if actual := backend.hello; actual.Client != hello.Client || actual.Group != hello.Group ||
+				actual.Address == hello.Address {
 				t.Errorf("the node got %+v for %+v", actual, hello)
 			}
-			// The sizes alternate between one frame and several. They pass both windows, and one message has two blocks.
+			// The sizes alternate between one frame and several. They pass both windows, and one message has two
+			// blocks.
 			sizes := []int{10, 200_000, 20, mux.MaxFragmentBytes, 1 << 20, 0, mux.BlockBytes + 100, 30}
 			clients.Go(func() {
 				for index, size := range sizes {
@@ -52,17 +54,22 @@ func TestSessionsReachNodesOfBothVersionsInOrder(t *testing.T) {
 					if err != nil || !bytes.Equal(update.Watches[0].Events[0].KV.Value, value) {
 						t.Errorf("update %d differs, or failed with %v", index, err)
 					}
-					if err := session.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{{Keys: kv.KeyRange{Key: value}}}}); err != nil {
+					if err := session.Send(
+						&kv.SessionMessage{Attach: []kv.WatchRequest{{Keys: kv.KeyRange{Key: value}}}}); err != nil {
 						t.Error(err)
 					}
 					totalSize += size
 				}
-				waitUntil(t, "the node has all messages", func() bool { return backend.attachedSize.Load() == int64(totalSize) })
+				waitUntil(t, "the node has all messages", func() bool {
+					return backend.attachedSize.Load() == int64(totalSize)
+				})
 			})
 		}
 	}
 	clients.Wait()
-	waitUntil(t, "the open connections hold no memory", func() bool { return gateway.budget.GetUsage().Used == budget.Limits{} })
+	waitUntil(t, "the open connections hold no memory", func() bool {
+		return gateway.budget.GetUsage().Used == budget.Limits{}
+	})
 }
 
 func TestEitherEndClosesOnlyItsSession(t *testing.T) {
@@ -102,20 +109,24 @@ func TestSessionsGoOnlyToNodesOfTheTopology(t *testing.T) {
 	defer connection.Close()
 	requireTopology := func(expected kv.Topology) {
 		t.Helper()
-		if actual := connection.GetState().Topology; actual.Version != expected.Version || !actual.HasSameServers(&expected) {
+		if actual := connection.GetState().Topology; actual.Version != expected.Version ||
+			!actual.HasSameServers(&expected) {
 			t.Fatalf("the client has topology %+v; expected %+v", actual, expected)
 		}
 	}
 	requireTopology(newTopology(1, first))
 	requireRefusal(t, connection, second, kv.Hello{}, kv.CodeUnavailable, "topology has no node")
-	requireRefusal(t, connection, &mockNode{format: codec.V2, address: first.address}, kv.Hello{}, kv.CodeIncompatible, "speaks protocol v1")
+	requireRefusal(t, connection, &mockNode{format: codec.V2, address: first.address}, kv.Hello{}, kv.CodeIncompatible,
+		"speaks protocol v1")
 	session, _ := openSession(t, connection, first, kv.Hello{})
 
 	gateway.SetTopology(newTopology(2, second))
 	requireEnd(t, session, kv.CodeUnavailable, first.address)
 	<-changes
 	requireTopology(newTopology(2, second))
-	waitUntil(t, "the gateway has reached the new node", func() bool { return gateway.GetStatus().Nodes[0].Problem == "" })
+	waitUntil(t, "the gateway has reached the new node", func() bool {
+		return gateway.GetStatus().Nodes[0].Problem == ""
+	})
 	session, _ = openSession(t, connection, second, kv.Hello{})
 	requireEcho(t, session, []byte("value"))
 
@@ -138,7 +149,8 @@ func TestNodeGetsTheClientsIdentity(t *testing.T) {
 		return securitytest.Issue(t, root, identity).WrapDialer(network.DialTCP, security.Identity{Role: server})
 	}
 	node := startNodeOn(t, codec.V2, listenAs("node/east/new", security.Identity{Role: security.RoleGateway}))
-	listener := listenAs("gateway/east/g1", security.Identity{Role: security.RoleClient}, security.Identity{Role: security.RoleMonitor})
+	listener := listenAs("gateway/east/g1", security.Identity{Role: security.RoleClient},
+		security.Identity{Role: security.RoleMonitor})
 	config := newConfig(node)
 	config.Dial = newDialer("gateway/east/g2", security.RoleNode)
 	gateway := startGatewayOn(t, listener, budget.DefaultLimits, config)
@@ -149,11 +161,13 @@ func TestNodeGetsTheClientsIdentity(t *testing.T) {
 	if backend.hello.Identity != "client/east/app" {
 		t.Errorf("the node got identity %q; expected the client's", backend.hello.Identity)
 	}
-	requireRefusal(t, connection, node, kv.Hello{Identity: "client/east/other"}, kv.CodePermissionDenied, "Hello.Identity")
+	requireRefusal(t, connection, node, kv.Hello{Identity: "client/east/other"}, kv.CodePermissionDenied,
+		"Hello.Identity")
 	requireRefusal(t, connection, node, kv.Hello{IsMonitor: true}, kv.CodePermissionDenied, "Hello.IsMonitor")
 	foreign := dialGateway(t, gateway.address, newDialer("client/west/app", security.RoleGateway))
 	requireRefusal(t, foreign, node, kv.Hello{}, kv.CodePermissionDenied, "invalid identity")
-	_, err := wire.DialGateway(newContext(t), gateway.address, newDialer("monitor/prometheus", security.RoleGateway), func() {})
+	_, err := wire.DialGateway(newContext(t), gateway.address, newDialer("monitor/prometheus", security.RoleGateway),
+		func() {})
 	if kv.ConvertError(err).Code != kv.CodePermissionDenied {
 		t.Errorf("a monitor's dial gave %v; expected CodePermissionDenied", err)
 	}
@@ -179,10 +193,11 @@ func TestQuietConnectionCarriesOnlyTheGatewaysHeartbeats(t *testing.T) {
 	t.Parallel()
 	active, standby := startNode(t, codec.V1), startNode(t, codec.V2)
 	var readCount, writeCount atomic.Int64
-	connection := dialGateway(t, startGateway(t, active, standby).address, func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := network.DialTCP(ctx, address)
-		return countingConnection{conn, &readCount, &writeCount}, err
-	})
+	connection := dialGateway(t, startGateway(t, active, standby).address,
+		func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := network.DialTCP(ctx, address)
+			return countingConnection{conn, &readCount, &writeCount}, err
+		})
 	session, backend := openSession(t, connection, active, kv.Hello{})
 	idle, _ := openSession(t, connection, standby, kv.Hello{})
 	readCount.Store(0)
@@ -193,7 +208,9 @@ func TestQuietConnectionCarriesOnlyTheGatewaysHeartbeats(t *testing.T) {
 		backend.updates <- &kv.Update{Progress: 1 + revision, IsPeriodic: true}
 		time.Sleep(50 * time.Millisecond)
 	}
-	for update, ctx := new(kv.Update), newContext(t); update.Progress != 20; {
+	// So does a notice that is not urgent, even if the progress is unchanged.
+	backend.updates <- &kv.Update{Progress: 20, Notice: &kv.Notice{Linked: true}, IsPeriodic: true}
+	for update, ctx := new(kv.Update), newContext(t); update.Progress != 20 || update.Notice == nil; {
 		var err error
 		update, err = session.Receive(ctx)
 		testsupport.RequireNoError(t, err)

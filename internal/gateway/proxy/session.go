@@ -123,15 +123,21 @@ func (s *session) close() {
 	defer s.link.mutex.Unlock()
 	if !s.isClosing {
 		s.releaseResources()
-		s.link.outbox.QueueMessage(mux.Message{Header: mux.Header{Type: mux.FrameClose, Session: s.linkID}, Priority: true})
+		s.link.outbox.QueueMessage(mux.Message{
+			Header: mux.Header{Type: mux.FrameClose, Session: s.linkID}, Priority: true,
+		})
 		s.link.scheduleFlush()
 	}
 }
 
 // HandleSessionEnd implements mux.SessionHandler.
 func (s *session) HandleSessionEnd(reason *kv.Error) {
+	if s.link.connection.Err() != nil {
+		s.link.failureOnce.Do(s.link.proxy.recordLinkFailure)
+	}
 	s.link.mutex.Lock()
-	// At a retire every client loses a session. If none waits for that news, it goes with the next message or heartbeat.
+	// At a retire every client loses a session. If none waits for that news, it goes with the next message or
+	// heartbeat.
 	isUrgent := !s.isClosing && (s.link.ctx.Err() == nil || !s.calls.IsEmpty())
 	if !s.isClosing {
 		s.releaseResources()

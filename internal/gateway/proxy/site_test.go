@@ -186,18 +186,19 @@ type testGateway struct {
 	stop    func()
 }
 
-// newConfig has a long SilenceTimeout, because the nodes share the CPU with the other tests.
+// newConfig has a long IdleTimeout, because the nodes share the CPU with the other tests.
 func newConfig(nodes ...*mockNode) proxy.Config {
-	return proxy.Config{Topology: newTopology(1, nodes...), SilenceTimeout: testTimeout}
+	return proxy.Config{Topology: newTopology(1, nodes...), IdleTimeout: testTimeout}
 }
 
 func startGateway(t testing.TB, nodes ...*mockNode) testGateway {
 	return startGatewayOn(t, listenOnLoopback(t), budget.DefaultLimits, newConfig(nodes...))
 }
 
-// startDetectingGateway has the default SilenceTimeout.
+// startDetectingGateway has the default IdleTimeout.
 func startDetectingGateway(t testing.TB, nodes ...*mockNode) testGateway {
-	return startGatewayOn(t, listenOnLoopback(t), budget.DefaultLimits, proxy.Config{Topology: newTopology(1, nodes...)})
+	return startGatewayOn(t, listenOnLoopback(t), budget.DefaultLimits,
+		proxy.Config{Topology: newTopology(1, nodes...)})
 }
 
 func startGatewayOn(t testing.TB, listener net.Listener, limits budget.Limits, config proxy.Config) testGateway {
@@ -246,7 +247,9 @@ func requireEnd(t testing.TB, session *wire.Connection, expectedCode kv.Code, ex
 	}
 }
 
-func requireRefusal(t testing.TB, connection *wire.Gateway, n *mockNode, hello kv.Hello, expectedCode kv.Code, expectedText string) {
+func requireRefusal(
+	t testing.TB, connection *wire.Gateway, n *mockNode, hello kv.Hello, expectedCode kv.Code, expectedText string,
+) {
 	t.Helper()
 	session, err := connection.OpenSession(n.format, n.address, hello)
 	testsupport.RequireNoError(t, err)

@@ -26,7 +26,8 @@ func TestSlowGatewayAsksClientsToMoveUntilItRecovers(t *testing.T) {
 		p.askToMove(step.share)
 		toldCount := 0
 		for _, c := range clients {
-			if c.encodeState(); c.wasToldToMove.Load() {
+			c.encodeState()
+			if c.wasToldToMove.Load() {
 				toldCount++
 			}
 			if isSlow := c.sentState.Load().IsSlow; isSlow != (step.share > 0) {
@@ -34,7 +35,8 @@ func TestSlowGatewayAsksClientsToMoveUntilItRecovers(t *testing.T) {
 			}
 		}
 		if difference := float64(toldCount)/clientCount - step.expected; difference < -0.05 || difference > 0.05 {
-			t.Errorf("%d of %d clients are asked to move, expected a share of %v", toldCount, clientCount, step.expected)
+			t.Errorf("%d of %d clients are asked to move, expected a share of %v", toldCount, clientCount,
+				step.expected)
 		}
 	}
 }

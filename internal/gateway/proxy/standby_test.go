@@ -23,7 +23,9 @@ func TestStandbyConnectionGetsHeartbeatsFromItsFirstSessionOn(t *testing.T) {
 	node := startNode(t, codec.V2)
 	gateway := startGateway(t, node)
 	changes := make(chan struct{}, 64)
-	standby, active := dialStandby(t, gateway.address, func() { changes <- struct{}{} }), dialGateway(t, gateway.address, nil)
+	standby, active := dialStandby(t, gateway.address, func() {
+		changes <- struct{}{}
+	}), dialGateway(t, gateway.address, nil)
 	waitUntil(t, "the gateway serves", func() bool { return !active.GetState().IsCutOff })
 	for len(changes) > 0 {
 		<-changes
@@ -40,8 +42,10 @@ func TestStandbyConnectionGetsHeartbeatsFromItsFirstSessionOn(t *testing.T) {
 	waitForHeartbeats(active)
 	answeredAt := time.Now()
 	waitForHeartbeats(active)
-	if status := gateway.GetStatus(); standby.GetLastArrival().After(answeredAt) || status.ClientCount != 1 || status.StandbyCount != 1 {
-		t.Errorf("the standby connection got a heartbeat, or the status is %+v; expected one connection of each kind", status)
+	if status := gateway.GetStatus(); standby.GetLastArrival().After(answeredAt) || status.ClientCount != 1 ||
+		status.StandbyCount != 1 {
+		t.Errorf("the standby connection got a heartbeat, or the status is %+v; expected one connection of each kind",
+			status)
 	}
 	session, _ := openSession(t, standby, node, kv.Hello{})
 	requireEcho(t, session, []byte("value"))

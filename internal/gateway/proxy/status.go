@@ -42,7 +42,8 @@ type NodeStatus struct {
 }
 
 type counters struct {
-	requestCount, renewalCount, shedCount, updateCount, refusedSessionCount, lostNodeCount, moveRequestCount atomic.Int64
+	requestCount, renewalCount, shedCount, updateCount, refusedSessionCount, lostNodeCount,
+	moveRequestCount atomic.Int64
 }
 
 // GetStatus returns the current status.

@@ -1,5 +1,3 @@
-// Package bench runs a scenario: it starts a topology and the load, executes the
-// steps and events, and has package history judge the result.
 package bench
 
 import (
@@ -47,7 +45,8 @@ type Options struct {
 	Directory string
 	// Plan, if set, describes an existing topology to use instead of starting one.
 	Plan *plan.Plan
-	// HasExternalFaults declares that Plan's topology gets faults from outside the scenario, which explain any revision jump.
+	// HasExternalFaults declares that Plan's topology gets faults from outside the scenario, which explain any revision
+	// bump.
 	HasExternalFaults bool
 	// RemoteGeneratorCount generators connect to GeneratorAddress and replace the local ones.
 	RemoteGeneratorCount int
@@ -133,7 +132,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	r := &run{
-		options: options, scenario: scaled, directory: directory, abort: abort, policy: security.Policy{Insecure: options.Insecure},
+		options: options, scenario: scaled, directory: directory, abort: abort,
+		policy:      security.Policy{Insecure: options.Insecure},
 		serverCores: serverCores, generatorCores: generatorCores,
 		random: rand.New(rand.NewPCG(options.Seed, 0)), progress: newProgressPrinter(options.Progress),
 		report: Report{Version: reportVersion, Seed: options.Seed, Scale: options.Scale, Control: options.Control},
@@ -146,7 +146,8 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		err = r.checkHistory(ctx)
 	}
 	if err != nil {
-		r.report.Violations = append(slices.Clone(r.manifest.Violations), history.Violation{Rule: ruleRunCompleted, Message: err.Error()})
+		r.report.Violations = append(slices.Clone(r.manifest.Violations),
+			history.Violation{Rule: ruleRunCompleted, Message: err.Error()})
 	}
 	r.keepTimelines()
 	if options.Directory == "" && r.report.HasPassed() {
@@ -159,11 +160,14 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 func (o *Options) validate() error {
 	steps := o.Scenario.Steps
 	if o.ControlReport != nil && len(o.ControlReport.Steps) != len(steps) {
-		return fmt.Errorf("the report to match has %d steps, but the scenario has %d", len(o.ControlReport.Steps), len(steps))
+		return fmt.Errorf("the report to match has %d steps, but the scenario has %d", len(o.ControlReport.Steps),
+			len(steps))
 	}
 	siteCount, minShardCount := int(o.Scenario.SiteCount), workload.GetMinShardCount(o.Scenario)
 	if o.RemoteGeneratorCount != 0 && o.RemoteGeneratorCount < siteCount*minShardCount {
-		return fmt.Errorf("%d remote generators are too few for %d sites: each site needs %d, and a group with an overload shares none",
+		return fmt.Errorf(
+			"%d remote generators are too few for %d sites: each site needs %d, and a group with an overload "+
+				"shares none",
 			o.RemoteGeneratorCount, siteCount, minShardCount)
 	}
 	if o.TLS && o.Plan != nil && o.Plan.Certs == "" {
@@ -192,7 +196,9 @@ func (o *Options) validate() error {
 		}
 		for _, event := range step.Events {
 			if o.Plan != nil && (event.HitsProcesses() || event.AtPoint != "") {
-				return fmt.Errorf("steps[%d] has a %s event that involves processes, which an existing topology does not allow", index, event.Action)
+				return fmt.Errorf(
+					"steps[%d] has a %s event that involves processes, which an existing topology does not allow",
+					index, event.Action)
 			}
 		}
 	}
@@ -203,7 +209,8 @@ func (o *Options) validate() error {
 		return fmt.Errorf("the plan has %d sites, but site_count is %d", len(o.Plan.Sites), o.Scenario.SiteCount)
 	}
 	if !reflect.ValueOf(o.Scenario.Plan).IsZero() {
-		return errors.New("the scenario has a plan block, but an existing topology takes its settings from its plan file")
+		return errors.New(
+			"the scenario has a plan block, but an existing topology takes its settings from its plan file")
 	}
 	for _, site := range o.Plan.Sites {
 		if o.Scenario.GatewayCount > 0 && len(site.Gateways) == 0 {
@@ -229,7 +236,8 @@ func CreateDirectory(requested string) (string, error) {
 	if requested == "" {
 		parent := os.TempDir()
 		// On tmpfs an fsync would cost nothing. /var/tmp must survive a reboot, so it is on a disk.
-		if filesystem := new(unix.Statfs_t); unix.Statfs(parent, filesystem) == nil && filesystem.Type == unix.TMPFS_MAGIC {
+		if filesystem := new(unix.Statfs_t); unix.Statfs(parent, filesystem) == nil &&
+			filesystem.Type == unix.TMPFS_MAGIC {
 			parent = "/var/tmp"
 		}
 		return os.MkdirTemp(parent, "cutover-bench-")
@@ -286,7 +294,9 @@ func (r *run) checkHistory(ctx context.Context) error {
 
 // addViolation records a failed limit that only the harness can see.
 func (r *run) addViolation(rule history.Rule, format string, arguments ...any) {
-	violation := history.Violation{Rule: rule, OffsetS: time.Since(r.manifest.LoadStart).Seconds(), Message: fmt.Sprintf(format, arguments...)}
+	violation := history.Violation{
+		Rule: rule, OffsetS: time.Since(r.manifest.LoadStart).Seconds(), Message: fmt.Sprintf(format, arguments...),
+	}
 	r.progress.printLine("violation: %s", violation.Message)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -50,7 +50,10 @@ func runBench(t *testing.T, expectedCode int, scenarioPath string, arguments ...
 	t.Helper()
 	directory := t.TempDir()
 	reportPath, pagePath := filepath.Join(directory, "report.json"), filepath.Join(directory, "report.html")
-	t.Log(runCommand(t, expectedCode, append([]string{"bench", "--scenario", scenarioPath, "--dir", directory, "--report", reportPath, "--html", pagePath}, arguments...)...))
+	t.Log(runCommand(t, expectedCode,
+		append([]string{
+			"bench", "--scenario", scenarioPath, "--dir", directory, "--report", reportPath, "--html", pagePath,
+		}, arguments...)...))
 	expectNoProcess(t, directory)
 	if _, err := os.Stat(filepath.Join(directory, "data")); err == nil {
 		t.Error("the node data was not removed")
@@ -118,7 +121,8 @@ limits: {max_write_latency_ms: 60000}
 
 func TestEveryFieldEndToEnd(t *testing.T) {
 	report := runBench(t, 0, "testdata/every-field.yaml")
-	if len(report.Steps) != 12 || len(report.Groups) != 4 || report.CompactionCount == 0 || report.UnresolvedRevisionCount != 0 {
+	if len(report.Steps) != 12 || len(report.Groups) != 4 || report.CompactionCount == 0 ||
+		report.UnresolvedRevisionCount != 0 {
 		t.Errorf("got %d steps, %d groups, %d compactions and %d unresolved revisions",
 			len(report.Steps), len(report.Groups), report.CompactionCount, report.UnresolvedRevisionCount)
 	}
@@ -127,10 +131,13 @@ func TestEveryFieldEndToEnd(t *testing.T) {
 			t.Errorf("a group had no load: %+v", group)
 		}
 	}
-	if len(report.Overloads) != 1 || report.Overloads[0].CompletedPerS[1] == 0 || report.Roles["generator"].ProcessCount != 4 {
-		t.Errorf("got overloads %+v and %+v, expected one overload and a generator for each group and site", report.Overloads, report.Roles["generator"])
+	if len(report.Overloads) != 1 || report.Overloads[0].CompletedPerS[1] == 0 ||
+		report.Roles["generator"].ProcessCount != 4 {
+		t.Errorf("got overloads %+v and %+v, expected one overload and a generator for each group and site",
+			report.Overloads, report.Roles["generator"])
 	}
-	if usage := report.Roles["source"]; usage.ProcessCount != 10 || usage.CPUSeconds <= 0 || usage.PeakMemoryBytes <= 0 {
+	if usage := report.Roles["source"]; usage.ProcessCount != 10 || usage.CPUSeconds <= 0 ||
+		usage.PeakMemoryBytes <= 0 {
 		t.Errorf("usage of the source nodes = %+v", usage)
 	}
 }
@@ -164,19 +171,25 @@ func TestGatewaysCarryLibraryAndStockGroups(t *testing.T) {
 
 func TestMigrationAndItsControlRun(t *testing.T) {
 	// The wait lets a sample of the reverse mirror's lag start after the seed.
-	path := writeScenario(t, strings.Replace(migrationSteps, "  - {action: retire", "  - {action: wait, duration_s: 4}\n  - {action: retire", 1))
+	path := writeScenario(t, strings.Replace(migrationSteps, "  - {action: retire",
+		"  - {action: wait, duration_s: 4}\n  - {action: retire", 1))
 	migration := runBench(t, 0, path)
 	control := runBench(t, 0, path, "--control", "--match-report", filepath.Join(migration.Directory, "report.json"))
 	if migration.MigrationDurationS == 0 || control.MigrationDurationS != 0 || control.WriteCount == 0 {
-		t.Errorf("migration took %v s, and %v s in the control run, which has %d writes", migration.MigrationDurationS, control.MigrationDurationS, control.WriteCount)
+		t.Errorf("migration took %v s, and %v s in the control run, which has %d writes", migration.MigrationDurationS,
+			control.MigrationDurationS, control.WriteCount)
 	}
-	if lag := migration.MirrorLags["target_to_source"]; lag.ChangeCount == 0 || lag.P99MS < 1 || len(control.MirrorLags) != 0 {
+	if lag := migration.MirrorLags["target_to_source"]; lag.ChangeCount == 0 || lag.P99MS < 1 ||
+		len(control.MirrorLags) != 0 {
 		t.Errorf("the mirror lags are %+v, and %+v in the control run", migration.MirrorLags, control.MirrorLags)
 	}
-	// Each of the 200 requests a second takes at least two segments at each end, and only the long waits enclose samples.
+	// Each of the 200 requests a second takes at least two segments at each end, and only the long waits enclose
+	// samples.
 	before, after := migration.Steps[0].PacketsPerS, migration.Steps[4].PacketsPerS
-	if min(before["source"], before["generator"], after["target"], after["bridge"]) < 200 || after["orchestrator"] == 0 || len(migration.Hosts) != 1 {
-		t.Errorf("packets a second are %v before the seed and %v in sync mode, on hosts %+v", before, after, migration.Hosts)
+	if min(before["source"], before["generator"], after["target"], after["bridge"]) < 200 ||
+		after["orchestrator"] == 0 || len(migration.Hosts) != 1 {
+		t.Errorf("packets a second are %v before the seed and %v in sync mode, on hosts %+v", before, after,
+			migration.Hosts)
 	}
 	hasData := func(sample bench.MemorySample) bool { return sample.ResidentBytes > 0 && sample.DataBytes > 0 }
 	if nodes := migration.Nodes; len(nodes) != 10 || !slices.ContainsFunc(nodes[0].Samples, hasData) {
@@ -201,8 +214,13 @@ func TestBrokenLimitsFailTheRun(t *testing.T) {
   - {action: pause, timeout_s: 60, events: [{action: kill, target: old_leader, offset_s: 0.1, duration_s: 3}]}
 limits: {max_write_latency_ms: 0, max_leader_change_count: 0}
 `, []history.Rule{history.RuleWriteLatency, "fault_point_reached", "max_leader_change_count"}},
-		"timeout":            {"steps: [{action: promote, timeout_s: 1.5}, {action: wait, duration_s: 600}]", []history.Rule{history.RuleStepTimeout}},
-		"unexpected success": {"steps: [{action: seed, timeout_s: 60, expect_refusal: true}]", []history.Rule{history.RuleStepTimeout}},
+		"timeout": {
+			"steps: [{action: promote, timeout_s: 1.5}, {action: wait, duration_s: 600}]",
+			[]history.Rule{history.RuleStepTimeout},
+		},
+		"unexpected success": {
+			"steps: [{action: seed, timeout_s: 60, expect_refusal: true}]", []history.Rule{history.RuleStepTimeout},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			report := runBench(t, 1, writeScenario(t, test.text))
@@ -230,12 +248,14 @@ func TestRemoteGeneratorsOnABackgroundTopology(t *testing.T) {
 			t.Errorf("dev up printed %q, expected %q", output, expected)
 		}
 	}
-	if output, expected := runCommand(t, 1, "dev", "up", "--dir", directory, "--sites", "2"), "holds a topology with --sites 1"; !strings.Contains(output, expected) {
+	if output, expected := runCommand(t, 1, "dev", "up", "--dir", directory, "--sites", "2"),
+		"holds a topology with --sites 1"; !strings.Contains(output, expected) {
 		t.Errorf("dev up printed %q, expected %q", output, expected)
 	}
 	var endpoints map[string][]string
 	data, _ := os.ReadFile(filepath.Join(directory, "endpoints.json"))
-	if err := json.Unmarshal(data, &endpoints); err != nil || len(endpoints["source"]) != 5 || len(endpoints["target"]) != 5 || endpoints["gateway"] == nil {
+	if err := json.Unmarshal(data, &endpoints); err != nil || len(endpoints["source"]) != 5 ||
+		len(endpoints["target"]) != 5 || endpoints["gateway"] == nil {
 		t.Errorf("endpoints.json = %s: %v", data, err)
 	}
 
@@ -254,14 +274,20 @@ func TestRemoteGeneratorsOnABackgroundTopology(t *testing.T) {
 		generators = append(generators, generator)
 	}
 	scenarioPath, planPath := writeScenario(t, migrationSteps), filepath.Join(directory, "plan.yaml")
-	report := runBench(t, 0, scenarioPath, "--plan", planPath, "--generators", "2", "--listen", address, "--clock-error", "1ms")
-	if hosts := report.Steps[0].Hosts; len(hosts) != 2 || !strings.HasSuffix(hosts[1].Name, " 127.0.0.1") || hosts[1].PacketsPerS == 0 || len(report.PacketsPerS) != 0 {
-		t.Errorf("the hosts are %+v and the packets by role %v, expected the harness's host, the generators' and no roles", hosts, report.PacketsPerS)
+	report := runBench(t, 0, scenarioPath, "--plan", planPath, "--generators", "2", "--listen", address,
+		"--clock-error", "1ms")
+	if hosts := report.Steps[0].Hosts; len(hosts) != 2 || !strings.HasSuffix(hosts[1].Name, " 127.0.0.1") ||
+		hosts[1].PacketsPerS == 0 || len(report.PacketsPerS) != 0 {
+		t.Errorf("the hosts are %+v and the packets by role %v, "+
+			"expected the harness's host, the generators' and no roles", hosts, report.PacketsPerS)
 	}
-	if manifest, err := os.ReadFile(filepath.Join(report.Directory, bench.HistoryDirectory, "manifest.json")); err != nil || bytes.Contains(manifest, []byte("has_unknown_faults")) {
-		t.Errorf("the manifest excuses every revision jump, or is unreadable: %v", err)
+	if manifest, err := os.ReadFile(filepath.Join(report.Directory, bench.HistoryDirectory, "manifest.json")); err !=
+		nil || bytes.Contains(manifest, []byte("has_unknown_faults")) {
+		t.Errorf("the manifest excuses every revision bump, or is unreadable: %v", err)
 	}
-	if report.WriteCount == 0 || slices.ContainsFunc(generators, func(generator *exec.Cmd) bool { return generator.Wait() != nil }) {
+	if report.WriteCount == 0 || slices.ContainsFunc(generators, func(generator *exec.Cmd) bool {
+		return generator.Wait() != nil
+	}) {
 		t.Errorf("the run has %d writes, or a generator failed", report.WriteCount)
 	}
 }

@@ -43,7 +43,10 @@ func (t *catchUpTracker) recordSample(offset, lag time.Duration, sequence replic
 		*t = catchUpTracker{start: offset, backlog: max(t.backlog, lag), startSequence: sequence}
 	case lag < maxClearedLag && t.backlog != 0 && sequence > t.startSequence:
 		seconds := (offset - t.start).Seconds()
-		catchUp := CatchUp{OffsetS: t.start.Seconds(), BacklogS: t.backlog.Seconds(), DurationS: seconds, ChangesPerS: float64(sequence-t.startSequence) / seconds}
+		catchUp := CatchUp{
+			OffsetS: t.start.Seconds(), BacklogS: t.backlog.Seconds(), DurationS: seconds,
+			ChangesPerS: float64(sequence-t.startSequence) / seconds,
+		}
 		*t = catchUpTracker{}
 		return catchUp, true
 	}
@@ -63,9 +66,11 @@ func (r *run) recordCatchUps(ctx context.Context, s *site) {
 		if !primary.Control.IsPrimary(primary.Cluster) {
 			primary, standby, direction = standby, primary, metrics.DirectionReverse
 		}
-		if link := primary.Control.Link; !link.IsRetaining() || standby.Control.Phase != replication.PhaseReady || standby.Control.Link.SeedID != link.SeedID {
+		if link := primary.Control.Link; !link.IsRetaining() || standby.Control.Phase != replication.PhaseReady ||
+			standby.Control.Link.SeedID != link.SeedID {
 			tracker = catchUpTracker{}
-		} else if catchUp, ended := tracker.recordSample(time.Since(r.manifest.LoadStart), primary.Lag, standby.Position.Sequence); ended {
+		} else if catchUp, ended := tracker.recordSample(time.Since(r.manifest.LoadStart), primary.Lag,
+			standby.Position.Sequence); ended {
 			catchUp.Site, catchUp.Direction = s.Name, direction
 			r.mutex.Lock()
 			r.report.CatchUps = append(r.report.CatchUps, catchUp)

@@ -44,7 +44,8 @@ func (r *run) compactSites(ctx context.Context, sites []*site, age time.Duration
 				if compacted, err := member.compact(ctx, revision); compacted {
 					s.compactionCount.Add(1)
 				} else if err != nil && ctx.Err() == nil {
-					r.progress.printLine("compaction of %s %s to revision %d failed: %v", s.Name, member.Name, revision, err)
+					r.progress.printLine("compaction of %s %s to revision %d failed: %v", s.Name, member.Name, revision,
+						err)
 				}
 			})
 		}

@@ -23,8 +23,8 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// memberSilenceTimeout is how long an etcdReader waits for a member before it tries the next.
-const memberSilenceTimeout = time.Second
+// memberIdleTimeout is how long an etcdReader waits for a member before it tries the next.
+const memberIdleTimeout = time.Second
 
 // etcdReader reads one etcd cluster with etcd's own client, past the gateways and the code under test.
 type etcdReader struct {
@@ -73,11 +73,11 @@ func (e *etcdReader) recordHistory(ctx context.Context) {
 	}
 }
 
-// watchMember returns once member has failed, or has been silent for memberSilenceTimeout.
+// watchMember returns once member has failed, or has been unresponsive for memberIdleTimeout.
 func (e *etcdReader) watchMember(ctx context.Context, member *clientv3.Client) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timer := time.AfterFunc(memberSilenceTimeout, cancel)
+	timer := time.AfterFunc(memberIdleTimeout, cancel)
 	defer timer.Stop()
 	cursor, err := member.Get(ctx, cursorKey)
 	if err != nil {
@@ -102,7 +102,7 @@ func (e *etcdReader) watchMember(ctx context.Context, member *clientv3.Client) {
 			} else if response.Header.GetClusterId() != recorded.clusterID {
 				return
 			}
-			timer.Reset(memberSilenceTimeout)
+			timer.Reset(memberIdleTimeout)
 			e.mutex.Lock()
 			for _, event := range response.Events {
 				recorded.addEvent(event)

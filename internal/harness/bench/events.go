@@ -117,7 +117,10 @@ func (r *run) startEvent(ctx, eventCtx context.Context, e *event, processes test
 	if len(processes) == 1 {
 		name += " (" + processes[0].Name + ")"
 	}
-	record := history.Event{Action: string(e.Action), Target: e.Target, Start: time.Now(), OpensFaultWindow: e.HitsProcesses(), IsOverload: e.Overload}
+	record := history.Event{
+		Action: string(e.Action), Target: e.Target, Start: time.Now(), OpensFaultWindow: e.HitsProcesses(),
+		IsOverload: e.Overload,
+	}
 	if e.Target == scenario.TargetOrchestratorCluster {
 		record.Target = scenario.TargetOrchestrator
 	}
@@ -161,7 +164,8 @@ func (r *run) startEvent(ctx, eventCtx context.Context, e *event, processes test
 		if err := end(); err != nil {
 			r.abort(err)
 		}
-		if record.End = time.Now(); e.Duration > 0 {
+		record.End = time.Now()
+		if e.Duration > 0 {
 			r.progress.printLine("event ended: %s", name)
 		}
 		r.mutex.Lock()

@@ -46,7 +46,8 @@ func (r *run) checkGatewayUse(ctx context.Context) error {
 	}
 	if bypass.ClientCount > 0 || bypass.DialCount > bypass.ExcusedDialCount {
 		r.addViolation(ruleGatewayBypass,
-			"clients that should use gateways dialed other addresses %d times without a cause, and %d ended on a direct session",
+			"clients that should use gateways dialed other addresses %d times without a cause, and %d ended on a "+
+				"direct session",
 			bypass.DialCount-bypass.ExcusedDialCount, bypass.ClientCount)
 	}
 	return nil

@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/zorvanne/cutover/internal/harness/history"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/harness/workload"
@@ -80,9 +82,13 @@ func (r *run) startLocalGenerators(shares []workload.Share) error {
 	pool := &r.generators
 	for index := range count {
 		name := fmt.Sprintf("generator-%d", index+1)
-		arguments := []string{"generator", "--dir", r.getHistoryDirectory(), "--threads", fmt.Sprint(shares[index/len(r.sites)].ThreadCount)}
+		arguments := []string{
+			"generator", "--dir", r.getHistoryDirectory(), "--threads",
+			fmt.Sprint(shares[index/len(r.sites)].ThreadCount),
+		}
 		if r.plan.Certs != "" {
-			arguments = append(arguments, "--identity", certs.GetDirectory(r.plan.Certs, certs.GetDefaultClient(r.sites[index%len(r.sites)].Name)))
+			arguments = append(arguments, "--identity",
+				certs.GetDirectory(r.plan.Certs, certs.GetDefaultClient(r.sites[index%len(r.sites)].Name)))
 		}
 		if r.testbed != nil {
 			address, err := r.testbed.AddDebugAddress(name)
@@ -99,7 +105,8 @@ func (r *run) startLocalGenerators(shares []workload.Share) error {
 		}
 		go func() {
 			defer replyWriter.Close()
-			if <-child.Exited(); !pool.closing.Load() {
+			<-child.Exited()
+			if !pool.closing.Load() {
 				r.abort(child.DescribeExit(name))
 			}
 		}()
@@ -115,13 +122,15 @@ func (r *run) startLocalGenerators(shares []workload.Share) error {
 }
 
 func (r *run) acceptGenerators(ctx context.Context) error {
-	listener, err := r.policy.Listen(network.ClassControl, r.options.GeneratorAddress, security.ProtocolHTTP, security.Identity{Role: security.RoleClient})
+	listener, err := r.policy.Listen(network.ClassControl, r.options.GeneratorAddress, security.ProtocolHTTP,
+		security.Identity{Role: security.RoleClient})
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
-	r.progress.printLine("waiting for %d generators: run cutover generator --connect %s", r.options.RemoteGeneratorCount, listener.Addr())
+	r.progress.printLine("waiting for %d generators: run cutover generator --connect %s",
+		r.options.RemoteGeneratorCount, listener.Addr())
 	pool := &r.generators
 	controllers := make(workload.Controllers, r.options.RemoteGeneratorCount)
 	for slices.Contains(controllers, nil) {
@@ -137,7 +146,8 @@ func (r *run) acceptGenerators(ctx context.Context) error {
 		}
 		network.MarkInUse(connection)
 		pool.streams = append(pool.streams, connection)
-		controllers[index] = workload.NewController("generator at "+connection.RemoteAddr().String(), connection, connection)
+		controllers[index] = workload.NewController("generator at "+connection.RemoteAddr().String(), connection,
+			connection)
 		pool.addHost(connection, controllers[index])
 	}
 	pool.controllers = controllers
@@ -146,12 +156,15 @@ func (r *run) acceptGenerators(ctx context.Context) error {
 
 func (p *generatorPool) addHost(connection net.Conn, controller *workload.Controller) {
 	peer, err := netip.ParseAddrPort(connection.RemoteAddr().String())
-	if err == nil && !slices.ContainsFunc(p.hostControllers, func(host hostController) bool { return host.address == peer.Addr() }) {
+	if err == nil && !slices.ContainsFunc(p.hostControllers, func(host hostController) bool {
+		return host.address == peer.Addr()
+	}) {
 		p.hostControllers = append(p.hostControllers, hostController{address: peer.Addr(), controller: controller})
 	}
 }
 
-// findGeneratorIndex returns a free index of controllers. With TLS it belongs to the site of the generator's certificate.
+// findGeneratorIndex returns a free index of controllers. With TLS it belongs to the site of the generator's
+// certificate.
 func (r *run) findGeneratorIndex(controllers workload.Controllers, connection net.Conn) (int, error) {
 	peer, err := security.GetPeer(connection)
 	if err != nil {
@@ -170,12 +183,12 @@ func (p *generatorPool) completeHistories(ctx context.Context, directory string)
 	if err := p.controllers.Close(ctx); err != nil || len(p.children) > 0 {
 		return err
 	}
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.SetLimit(runtime.GOMAXPROCS(0))
 	for _, controller := range p.controllers {
-		if err := controller.FetchHistory(ctx, directory); err != nil {
-			return err
-		}
+		tasks.Go(func() error { return controller.FetchHistory(ctx, directory) })
 	}
-	return nil
+	return tasks.Wait()
 }
 
 // close kills the local generators. Remote ones exit when their connection closes.

@@ -39,16 +39,23 @@ func (r *run) keepTimelines() {
 	for _, s := range r.sites {
 		for index, sample := range s.timeline.Samples {
 			if second := int(sample.Time.Sub(r.manifest.LoadStart) / time.Second); second < len(r.report.Timeline) {
-				s.timeline.Samples[index].WriteLatency = convertMilliseconds(r.report.Timeline[second].MaxWriteLatencyMS)
+				s.timeline.Samples[index].WriteLatency = convertMilliseconds(
+					r.report.Timeline[second].MaxWriteLatencyMS)
 			}
 		}
 		for _, step := range r.manifest.Steps {
 			if step.Action != string(scenario.StepWait) {
-				s.timeline.AddMark(dashboard.Mark{Label: joinWords(step.Action, step.Target), Start: step.Start, End: step.End, IsFailure: step.Error != ""})
+				s.timeline.AddMark(dashboard.Mark{
+					Label: joinWords(step.Action, step.Target), Start: step.Start, End: step.End,
+					IsFailure: step.Error != "",
+				})
 			}
 		}
 		for _, event := range r.manifest.Events {
-			s.timeline.AddMark(dashboard.Mark{Label: joinWords(event.Action, event.Target), Start: event.Start, End: event.End, IsFailure: event.OpensFaultWindow})
+			s.timeline.AddMark(dashboard.Mark{
+				Label: joinWords(event.Action, event.Target), Start: event.Start, End: event.End,
+				IsFailure: event.OpensFaultWindow,
+			})
 		}
 		r.report.sites = append(r.report.sites, dashboard.Site{Name: s.Name, Timeline: s.timeline})
 	}
@@ -70,31 +77,42 @@ func formatMilliseconds(milliseconds float64) string {
 // SaveHTML writes the verdict, the timelines and the main figures as one self-contained page.
 func (r *Report) SaveHTML(path string) error {
 	page := dashboard.Page{
-		Title: "cutover bench", Subtitle: fmt.Sprintf("seed %d, scale %g; write latency as the clients of all sites saw it", r.Seed, r.Scale),
-		Start: r.loadStart, End: r.loadStart.Add(convertMilliseconds(1000 * r.LoadDurationS)), Sites: r.sites,
+		Title:    "cutover bench",
+		Subtitle: fmt.Sprintf("seed %d, scale %g; write latency as the clients of all sites saw it", r.Seed, r.Scale),
+		Start:    r.loadStart, End: r.loadStart.Add(convertMilliseconds(1000 * r.LoadDurationS)), Sites: r.sites,
 		Figures: []dashboard.Figure{
 			r.describeVerdict(),
 			{Label: "Longest write", Value: formatMilliseconds(r.MaxWriteLatencyMS), Note: "outside fault windows"},
 			{Label: "p99 write", Value: formatMilliseconds(r.P99WriteLatencyMS), Note: "of the worst group"},
-			{Label: "Writes per second", Value: fmt.Sprintf("%.0f", r.AchievedWritesPerS), Note: fmt.Sprintf("%d failed", r.FailedWriteCount)},
-			{Label: "Migration steps", Value: formatMilliseconds(1000 * r.MigrationDurationS), Note: "without the waits between them"},
-			{Label: "Stolen CPU", Value: fmt.Sprintf("%.1f%%", 100*r.StolenCPUShare), Note: "of the host that ran bench"},
+			{Label: "Writes per second", Value: fmt.Sprintf("%.0f", r.AchievedWritesPerS),
+				Note: fmt.Sprintf("%d failed", r.FailedWriteCount)},
+			{Label: "Migration steps", Value: formatMilliseconds(1000 * r.MigrationDurationS),
+				Note: "without the waits between them"},
+			{Label: "Stolen CPU", Value: fmt.Sprintf("%.1f%%", 100*r.StolenCPUShare),
+				Note: "of the host that ran bench"},
 		},
 	}
 	if len(r.Violations) > 0 {
 		violations := dashboard.Table{Title: "Violations", Columns: []string{"Time", "Rule", "Site", "Key", "Message"}}
 		for _, violation := range r.Violations {
 			violations.Rows = append(violations.Rows, []string{
-				fmt.Sprintf("%.1f s", violation.OffsetS), string(violation.Rule), violation.Site, violation.Key, violation.Message,
+				fmt.Sprintf("%.1f s", violation.OffsetS), string(violation.Rule), violation.Site, violation.Key,
+				violation.Message,
 			})
 		}
 		page.Tables = append(page.Tables, violations)
 	}
-	steps := dashboard.Table{Title: "Steps", Columns: []string{"Step", "Start", "Duration", "Longest write", "p99 write", "Longest read", "Staleness", "Longest in a fault"}}
+	steps := dashboard.Table{
+		Title: "Steps", Columns: []string{
+			"Step", "Start", "Duration", "Longest write", "p99 write", "Longest read", "Staleness",
+			"Longest in a fault",
+		},
+	}
 	for _, step := range r.Steps {
 		row := []string{joinWords(step.Action, step.Target), fmt.Sprintf("%.1f s", step.OffsetS)}
 		for _, milliseconds := range []float64{
-			1000 * step.DurationS, step.MaxWriteLatencyMS, step.P99WriteLatencyMS, step.MaxReadLatencyMS, step.MaxStalenessMS, step.MaxFaultLatencyMS,
+			1000 * step.DurationS, step.MaxWriteLatencyMS, step.P99WriteLatencyMS, step.MaxReadLatencyMS,
+			step.MaxStalenessMS, step.MaxFaultLatencyMS,
 		} {
 			row = append(row, formatMilliseconds(milliseconds))
 		}

@@ -57,7 +57,7 @@ func (r *run) sampleNodeMemory(ctx context.Context) []NodeMemory {
 
 func (r *run) takeMemorySample(member siteCluster, index int, process *testbed.Process) (MemorySample, bool) {
 	node, residentBytes := member.getView().Nodes[index], process.GetUsage().ResidentBytes
-	if !node.IsFresh() || residentBytes == 0 {
+	if !node.IsRecent() || residentBytes == 0 {
 		return MemorySample{}, false
 	}
 	sample := MemorySample{
@@ -80,7 +80,9 @@ func (r *Report) writeNodeMemory(table io.Writer) {
 			continue
 		}
 		first := max(0, slices.IndexFunc(node.Samples, func(sample MemorySample) bool { return sample.DataBytes > 0 }))
-		peak := slices.MaxFunc(node.Samples, func(a, b MemorySample) int { return int(a.ResidentBytes - b.ResidentBytes) })
+		peak := slices.MaxFunc(node.Samples, func(a, b MemorySample) int {
+			return int(a.ResidentBytes - b.ResidentBytes)
+		})
 		fmt.Fprint(table, node.Name)
 		for _, sample := range []MemorySample{node.Samples[first], node.Samples[len(node.Samples)-1], peak} {
 			fmt.Fprintf(table, "\t%d / %d MiB", sample.ResidentBytes>>20, (sample.DataBytes+sample.RetainedBytes)>>20)

@@ -95,7 +95,9 @@ func readBridge(ctx context.Context, address string, timeout time.Duration) (bri
 			counts[bucket.GetUpperBound()] = bucket.GetCumulativeCount()
 		}
 		labels := metric.GetLabel()
-		direction := labels[slices.IndexFunc(labels, func(label *dto.LabelPair) bool { return label.GetName() == "direction" })]
+		direction := labels[slices.IndexFunc(labels, func(label *dto.LabelPair) bool {
+			return label.GetName() == "direction"
+		})]
 		reading.counts[direction.GetValue()] = counts
 	}
 	return reading, err
@@ -138,7 +140,9 @@ func summarizeLag(samples []lagSample, manifest *history.Manifest) map[string]Mi
 	}
 	lags := map[string]MirrorLag{}
 	for direction, counts := range totals {
-		lags[direction] = MirrorLag{ChangeCount: counts[math.Inf(1)], P50MS: counts.getPercentileMS(50), P99MS: counts.getPercentileMS(99)}
+		lags[direction] = MirrorLag{
+			ChangeCount: counts[math.Inf(1)], P50MS: counts.getPercentileMS(50), P99MS: counts.getPercentileMS(99),
+		}
 	}
 	return lags
 }
@@ -171,6 +175,7 @@ func (r *Report) writeMirrorFigures(table io.Writer) {
 		fmt.Fprintln(table, "\nCATCH-UP\tSITE\tAT\tBACKLOG\tCLEARED IN\tCHANGES/S")
 	}
 	for _, c := range r.CatchUps {
-		fmt.Fprintf(table, "%s\t%s\t%.1f s\t%.1f s\t%.2f s\t%.0f\n", c.Direction, c.Site, c.OffsetS, c.BacklogS, c.DurationS, c.ChangesPerS)
+		fmt.Fprintf(table, "%s\t%s\t%.1f s\t%.1f s\t%.2f s\t%.0f\n", c.Direction, c.Site, c.OffsetS, c.BacklogS,
+			c.DurationS, c.ChangesPerS)
 	}
 }

@@ -22,7 +22,8 @@ func enableLoopback(ctx context.Context) error {
 		return err
 	}
 	if loopback.Flags&net.FlagUp != 0 {
-		return errors.New("a limit_network event needs a new network namespace; put unshare --map-root-user --net before the command")
+		return errors.New(
+			"a limit_network event needs a new network namespace; put unshare --map-root-user --net before the command")
 	}
 	return runBatch(ctx, "ip", "link set lo up")
 }
@@ -34,8 +35,10 @@ func limitClientNetwork(ctx context.Context, megabitsPerSecond float64) (lift fu
 	bitsPerSecond := megabitsPerSecond * 1e6
 	err = runBatch(ctx, "tc",
 		"qdisc add dev lo root handle 1: htb",
-		fmt.Sprintf("class add dev lo parent 1: classid 1:1 htb rate %.0fbit quantum %d", bitsPerSecond, maxPacketBytes),
-		fmt.Sprintf("qdisc add dev lo parent 1:1 bfifo limit %.0f", max(bitsPerSecond/8*queueSeconds, 2*maxPacketBytes)),
+		fmt.Sprintf("class add dev lo parent 1: classid 1:1 htb rate %.0fbit quantum %d", bitsPerSecond,
+			maxPacketBytes),
+		fmt.Sprintf("qdisc add dev lo parent 1:1 bfifo limit %.0f",
+			max(bitsPerSecond/8*queueSeconds, 2*maxPacketBytes)),
 		fmt.Sprintf("filter add dev lo parent 1: protocol ip u32 match ip src %v flowid 1:1", workload.LoopbackClients),
 		fmt.Sprintf("filter add dev lo parent 1: protocol ip u32 match ip dst %v flowid 1:1", workload.LoopbackClients))
 	return func() error { return runBatch(ctx, "tc", "qdisc del dev lo root") }, err

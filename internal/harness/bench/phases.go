@@ -27,7 +27,9 @@ func (r *run) execute(ctx context.Context) error {
 	defer background.Wait()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	timeout := time.AfterFunc(setupTimeout, func() { r.abort(fmt.Errorf("the load was not established within %v", setupTimeout)) })
+	timeout := time.AfterFunc(setupTimeout, func() {
+		r.abort(fmt.Errorf("the load was not established within %v", setupTimeout))
+	})
 	defer timeout.Stop()
 
 	if err := r.startTopology(ctx); err != nil {
@@ -51,7 +53,8 @@ func (r *run) execute(ctx context.Context) error {
 }
 
 func (r *run) startTopology(ctx context.Context) (err error) {
-	if r.plan = r.options.Plan; r.plan == nil {
+	r.plan = r.options.Plan
+	if r.plan == nil {
 		if isSensitiveToWriteback(r.scenario.Limits.Limits) {
 			r.progress.printLine("syncing the file system of %s", r.directory)
 			if err := syncFilesystem(r.directory); err != nil {
@@ -60,7 +63,8 @@ func (r *run) startTopology(ctx context.Context) (err error) {
 		}
 		config := testbed.Config{
 			Binary: r.options.Binary, Directory: r.directory, SiteCount: int(r.scenario.SiteCount),
-			Groups: r.scenario.GroupNames, Settings: r.scenario.Plan, TLS: r.options.TLS, DefersTarget: r.scenario.DefersTarget(),
+			Groups: r.scenario.GroupNames, Settings: r.scenario.Plan, TLS: r.options.TLS,
+			DefersTarget: r.scenario.DefersTarget(),
 			GatewayCount: int(r.scenario.GatewayCount), EtcdGroups: workload.ListEtcdGroups(r.scenario),
 			Cores: r.serverCores,
 		}
@@ -116,13 +120,15 @@ func (r *run) runOnSites(task func(*site) error) error {
 func (r *run) establishLoad(ctx context.Context) error {
 	r.manifest = history.Manifest{
 		Keyspaces: workload.ListKeyspaces(r.scenario), Sites: make([]history.Site, len(r.sites)),
-		ShardCount: 1 + len(r.generators.controllers), ClockError: r.options.ClockError, Limits: r.scenario.Limits.Limits,
+		ShardCount: 1 + len(r.generators.controllers), ClockError: r.options.ClockError,
+		Limits:           r.scenario.Limits.Limits,
 		HasUnknownFaults: r.options.HasExternalFaults,
 	}
 	r.progress.beginPhase("preloading keys")
 	seed := r.random.Uint64()
 	err := r.runOnSites(func(s *site) (err error) {
-		if s.harness, err = workload.ConnectHarness(ctx, r.scenario, s.Site, s.index, r.writer, s.clientCredentials); err != nil {
+		if s.harness, err = workload.ConnectHarness(ctx, r.scenario, s.Site, s.index, r.writer,
+			s.clientCredentials); err != nil {
 			return err
 		}
 		r.manifest.Sites[s.index].Name = s.Name
@@ -184,7 +190,8 @@ func (r *run) runLoad(ctx context.Context) error {
 	r.recordUsage(func(role *RoleUsage, usage testbed.Usage) { role.LoadCPUSeconds += usage.CPUTime.Seconds() })
 	r.report.LeaderChangeCount = countLeaderChanges() - initialLeaderChanges
 	if limit := r.scenario.Limits.MaxLeaderChangeCount; limit != nil && r.report.LeaderChangeCount > int64(*limit) {
-		r.addViolation(ruleLeaderChanges, "%d leader changes exceed max_leader_change_count of %d", r.report.LeaderChangeCount, *limit)
+		r.addViolation(ruleLeaderChanges, "%d leader changes exceed max_leader_change_count of %d",
+			r.report.LeaderChangeCount, *limit)
 	}
 	if err := r.checkGatewayUse(ctx); err != nil {
 		return err
@@ -198,7 +205,8 @@ func (r *run) runLoad(ctx context.Context) error {
 	}
 	lateness, err := r.generators.controllers.StopLoad(ctx)
 	r.report.GeneratorLateness = Lateness{
-		P50MS: float64(lateness.ValueAtQuantile(50)) / 1000, P99MS: float64(lateness.ValueAtQuantile(99)) / 1000, MaxMS: float64(lateness.Max()) / 1000,
+		P50MS: float64(lateness.ValueAtQuantile(50)) / 1000, P99MS: float64(lateness.ValueAtQuantile(99)) / 1000,
+		MaxMS: float64(lateness.Max()) / 1000,
 	}
 	return err
 }
@@ -212,7 +220,8 @@ func (r *run) finishHistory(ctx context.Context) error {
 		defer cancel()
 		revision, err := s.harness.GetRevision(revisionCtx)
 		if err != nil {
-			r.addViolation(ruleFinalScan, "%s did not report its final revision within %v: %v", s.Name, recoveryTimeout, err)
+			r.addViolation(ruleFinalScan, "%s did not report its final revision within %v: %v", s.Name, recoveryTimeout,
+				err)
 			return nil
 		}
 		var tasks errgroup.Group

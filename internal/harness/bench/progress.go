@@ -37,7 +37,8 @@ func (p *progressPrinter) printLine(format string, arguments ...any) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.lastLineAt = time.Now()
-	fmt.Fprintf(p.output, "%6.1fs  %s\n", time.Since(p.start).Seconds(), strings.TrimSpace(fmt.Sprintf(format, arguments...)))
+	fmt.Fprintf(p.output, "%6.1fs  %s\n", time.Since(p.start).Seconds(),
+		strings.TrimSpace(fmt.Sprintf(format, arguments...)))
 }
 
 func (p *progressPrinter) beginPhase(phase string) {
@@ -90,7 +91,8 @@ func (r *run) printProgress(ctx context.Context) {
 			}
 			return
 		}
-		p.printLine("%-26s %5.0f writes/s %6.0f reads/s %6.0f events/s  longest write %4d ms (generator late %d ms)  %s", phase,
+		p.printLine("%-26s %5.0f writes/s %6.0f reads/s %6.0f events/s  "+
+			"longest write %4d ms (generator late %d ms)  %s", phase,
 			float64(counts.WriteCount)/seconds, float64(counts.ReadCount)/seconds, float64(counts.EventCount)/seconds,
 			counts.MaxWriteLatency.Milliseconds(), counts.MaxLateness.Milliseconds(), detail)
 	}

@@ -134,7 +134,8 @@ func (r *Report) WriteSummary(output io.Writer) error {
 		if rate, isCounted := r.PacketsPerS[role]; isCounted {
 			packets = fmt.Sprintf("%.0f", rate)
 		}
-		fmt.Fprintf(table, "%s\t%d\t%.2f\t%d MiB\t%s\n", role, usage.ProcessCount, usage.LoadCPUSeconds/r.LoadDurationS, usage.PeakMemoryBytes>>20, packets)
+		fmt.Fprintf(table, "%s\t%d\t%.2f\t%d MiB\t%s\n", role, usage.ProcessCount, usage.LoadCPUSeconds/r.LoadDurationS,
+			usage.PeakMemoryBytes>>20, packets)
 	}
 	r.writeResources(table)
 	r.writeNodeMemory(table)

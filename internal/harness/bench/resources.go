@@ -17,7 +17,8 @@ import (
 	"github.com/zorvanne/cutover/internal/harness/workload"
 )
 
-// samplePauseFactor is the least ratio of the pause after a sample to its CPU time. It bounds the CPU that counting takes.
+// samplePauseFactor is the least ratio of the pause after a sample to its CPU time. It bounds the CPU that counting
+// takes.
 const samplePauseFactor = 20
 
 // Resources are the kernel's counters over the load or over one step.
@@ -59,7 +60,8 @@ func (s series[T]) getRate(start, end time.Time, getCounter func(T) float64) flo
 		previous, next := s[index-1], s[index]
 		interval := next.at.Sub(previous.at)
 		if overlap := min(interval, end.Sub(previous.at)) - max(0, start.Sub(previous.at)); overlap > 0 {
-			increase += (getCounter(next.counters) - getCounter(previous.counters)) * overlap.Seconds() / interval.Seconds()
+			increase += (getCounter(next.counters) - getCounter(previous.counters)) * overlap.Seconds() /
+				interval.Seconds()
 			seconds += overlap.Seconds()
 		}
 	}
@@ -85,7 +87,8 @@ func collectSeries[T any](ctx context.Context, readCounters func() (T, error)) (
 		if err != nil {
 			return samples, err
 		}
-		if samples = append(samples, sample[T]{at: start, counters: counters}); isLast {
+		samples = append(samples, sample[T]{at: start, counters: counters})
+		if isLast {
 			return samples, nil
 		}
 		wakeup.Sleep(ctx, max(sampleInterval, samplePauseFactor*(hoststat.GetThreadCPUTime()-startCPUTime)))
@@ -115,7 +118,8 @@ func (r *run) sampleResources(ctx, loadCtx context.Context) resourceSamples {
 	sampleHost := func(host *hostSeries, address string, readCounters func() (hoststat.Counters, error)) {
 		samplers.Go(func() {
 			samples, err := collectSeries(loadCtx, readCounters)
-			if host.name, host.series = address, samples; len(samples) > 0 {
+			host.name, host.series = address, samples
+			if len(samples) > 0 {
 				host.name = joinWords(samples[0].counters.Hostname, address)
 			}
 			reportError("host "+host.name, err)
@@ -123,7 +127,9 @@ func (r *run) sampleResources(ctx, loadCtx context.Context) resourceSamples {
 	}
 	sampleHost(&hosts[0], "", hoststat.ReadCounters)
 	for index, host := range r.generators.hostControllers {
-		sampleHost(&hosts[1+index], host.address.String(), func() (hoststat.Counters, error) { return host.controller.ReadHostCounters(ctx) })
+		sampleHost(&hosts[1+index], host.address.String(), func() (hoststat.Counters, error) {
+			return host.controller.ReadHostCounters(ctx)
+		})
 	}
 	var packets series[map[testbed.Role]float64]
 	if r.testbed != nil {
@@ -132,7 +138,9 @@ func (r *run) sampleResources(ctx, loadCtx context.Context) resourceSamples {
 		reportError("the sockets", err)
 	}
 	samplers.Wait()
-	return resourceSamples{hosts: slices.DeleteFunc(hosts, func(host hostSeries) bool { return len(host.series) < 2 }), packets: packets}
+	return resourceSamples{hosts: slices.DeleteFunc(hosts, func(host hostSeries) bool {
+		return len(host.series) < 2
+	}), packets: packets}
 }
 
 // hostController is one of the remote generators at an address.
@@ -150,12 +158,17 @@ func (s *resourceSamples) summarize(start, end time.Time) Resources {
 		if index == 0 {
 			resources.StolenCPUShare = share
 		}
-		packetRate := host.getRate(start, end, func(counters hoststat.Counters) float64 { return counters.SegmentCount })
-		resources.Hosts = append(resources.Hosts, HostUsage{Name: host.name, StolenCPUShare: share, PacketsPerS: packetRate})
+		packetRate := host.getRate(start, end, func(counters hoststat.Counters) float64 {
+			return counters.SegmentCount
+		})
+		resources.Hosts = append(resources.Hosts,
+			HostUsage{Name: host.name, StolenCPUShare: share, PacketsPerS: packetRate})
 	}
 	if len(s.packets) > 1 {
 		for role := range s.packets[len(s.packets)-1].counters {
-			resources.PacketsPerS[role] = s.packets.getRate(start, end, func(totals map[testbed.Role]float64) float64 { return totals[role] })
+			resources.PacketsPerS[role] = s.packets.getRate(start, end, func(totals map[testbed.Role]float64) float64 {
+				return totals[role]
+			})
 		}
 	}
 	return resources

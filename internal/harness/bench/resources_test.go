@@ -20,7 +20,8 @@ func TestResourcesInterpolateBetweenSamples(t *testing.T) {
 		{0, 9, 2.0 / 12, 300}, {1.5, 2.5, 0.125, 250}, {3, 3.01, 0.25, 400}, {1, 2, 0, 100}, {3, 3, 0, 0}, {5, 6, 0, 0},
 	} {
 		actual := samples.summarize(getTime(test.start), getTime(test.end))
-		if difference := math.Abs(actual.StolenCPUShare-test.expectedShare) + math.Abs(actual.Hosts[0].PacketsPerS-test.expectedRate); !(difference < 1e-6) {
+		if difference := math.Abs(actual.StolenCPUShare-test.expectedShare) +
+			math.Abs(actual.Hosts[0].PacketsPerS-test.expectedRate); !(difference < 1e-6) {
 			t.Errorf("got %+v, expected %+v", actual, test)
 		}
 	}
@@ -32,7 +33,8 @@ func TestDelayedSampleDoesNotPostponeTheNext(t *testing.T) {
 	defer cancel()
 	sampleCount := 0
 	samples, err := collectSeries(ctx, func() (int, error) {
-		if sampleCount++; sampleCount == 1 {
+		sampleCount++
+		if sampleCount == 1 {
 			time.Sleep(delay)
 		} else {
 			cancel()
@@ -43,6 +45,7 @@ func TestDelayedSampleDoesNotPostponeTheNext(t *testing.T) {
 		t.Fatal(err)
 	}
 	if interval := samples[1].at.Sub(samples[0].at); interval >= samplePauseFactor*delay {
-		t.Errorf("the sample after one that waited %v without using CPU came after %v, expected about %v", delay, interval, delay+sampleInterval)
+		t.Errorf("the sample after one that waited %v without using CPU came after %v, expected about %v", delay,
+			interval, delay+sampleInterval)
 	}
 }

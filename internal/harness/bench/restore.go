@@ -35,7 +35,10 @@ func (r *run) backUpSite(ctx context.Context, s *site) error {
 // restoreSite erases both clusters, and restores the source. The checker permits no loss of an acknowledged write,
 // so the clients are cut off from before the backup until the end.
 func (r *run) restoreSite(ctx context.Context, s *site) (err error) {
-	record := history.Event{Action: string(scenario.StepRestore), Target: scenario.TargetAllProcesses, Start: time.Now(), OpensFaultWindow: true}
+	record := history.Event{
+		Action: string(scenario.StepRestore), Target: scenario.TargetAllProcesses, Start: time.Now(),
+		OpensFaultWindow: true,
+	}
 	defer func() {
 		record.End = time.Now()
 		r.mutex.Lock()
@@ -61,6 +64,7 @@ func (r *run) restoreSite(ctx context.Context, s *site) (err error) {
 		return err
 	}
 	return testbed.WaitUntil(ctx, setupTimeout, func(ctx context.Context) error {
-		return r.runSiteCommand(ctx, s, "restore", r.getBackupPath(s), "--cluster", string(s.Site.Source.Name), "--destroyed", string(s.Site.Target.Name))
+		return r.runSiteCommand(ctx, s, "restore", r.getBackupPath(s), "--cluster", string(s.Site.Source.Name),
+			"--destroyed", string(s.Site.Target.Name))
 	})
 }

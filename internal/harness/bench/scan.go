@@ -65,7 +65,7 @@ func (r *run) scanSource(ctx context.Context, s *site) {
 		r.progress.printLine("%s %s is not serving, so it is not scanned", s.Name, source.Name)
 		return
 	}
-	if err := s.scanCluster(ctx, source, history.Scan{Revision: node.Status.Released.Revision}); err != nil {
+	if err := s.scanCluster(ctx, source, history.Scan{Revision: node.Status.Visible.Revision}); err != nil {
 		r.progress.printLine("the scan of %s %s failed: %v", s.Name, source.Name, err)
 	}
 }

@@ -9,7 +9,8 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster"
 )
 
-// shedCounter adds up the counters of servers, each of which restarts at 0 with its process. Its zero value is ready to use.
+// shedCounter adds up the counters of servers, each of which restarts at 0 with its process. Its zero value is ready to
+// use.
 type shedCounter struct {
 	previous map[shedSource]int64
 	totals   map[string]int64

@@ -108,7 +108,7 @@ func (s *site) followStatus(ctx context.Context, retention time.Duration) {
 		if primary, err := s.findPrimary(); err == nil {
 			now := time.Now()
 			s.mutex.Lock()
-			s.revisions = append(s.revisions, revisionSample{at: now, revision: primary.Released.Revision})
+			s.revisions = append(s.revisions, revisionSample{at: now, revision: primary.Visible.Revision})
 			for len(s.revisions) > 1 && now.Sub(s.revisions[1].at) > retention {
 				s.revisions = s.revisions[1:]
 			}
@@ -134,7 +134,8 @@ func (s *site) findPrimary() (*replication.Status, error) {
 	var primary *replication.Status
 	for _, member := range s.listClusters() {
 		leader, found := member.getView().GetLeader()
-		if found && leader.Control.IsPrimary(member.Name) && (primary == nil || leader.Control.Configuration.Epoch > primary.Control.Configuration.Epoch) {
+		if found && leader.Control.IsPrimary(member.Name) &&
+			(primary == nil || leader.Control.Configuration.Epoch > primary.Control.Configuration.Epoch) {
 			primary = leader
 		}
 	}
@@ -148,7 +149,8 @@ func (s *site) findPrimary() (*replication.Status, error) {
 func (c siteCluster) findNode(revision kv.Revision) (cluster.NodeView, bool) {
 	var selected cluster.NodeView
 	for _, node := range c.getView().Nodes {
-		isUsable := node.IsFresh() && node.Status.Serving && node.Status.Control.Phase == replication.PhaseReady && node.Status.Released.Revision >= revision
+		isUsable := node.IsRecent() && node.Status.Serving && node.Status.Control.Phase == replication.PhaseReady &&
+			node.Status.Visible.Revision >= revision
 		if isUsable && (selected.Status == nil || selected.Status.IsLeader) {
 			selected = node
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/zorvanne/cutover/internal/harness/history"
 	"github.com/zorvanne/cutover/internal/harness/scenario"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -24,7 +25,9 @@ func TestStartTargetWithTLSAndStockEtcdClients(t *testing.T) {
 	report := runBench(t, 0, writeScenario(t, "    client: etcd\n"+addStartTarget(migrationSteps)), "--tls")
 	startOffset := report.Steps[1].OffsetS
 	for _, node := range report.Nodes {
-		ranEarlier := slices.ContainsFunc(node.Samples, func(sample bench.MemorySample) bool { return sample.OffsetS < startOffset })
+		ranEarlier := slices.ContainsFunc(node.Samples, func(sample bench.MemorySample) bool {
+			return sample.OffsetS < startOffset
+		})
 		if ranEarlier != strings.Contains(node.Name, "source") {
 			t.Errorf("%s ran before start_target: %v", node.Name, ranEarlier)
 		}
@@ -50,18 +53,15 @@ func (handle lineHandler) Write(line []byte) (int, error) {
 }
 
 func TestStartTargetWaitsForTheOperatorOfAnExistingTopology(t *testing.T) {
-	testsupport.SkipIfShort(t)
-	config := testbed.Config{Binary: binary, Directory: t.TempDir(), SiteCount: 1, Groups: []string{"group_1"}, DefersTarget: true}
-	bed, err := testbed.Start(config, func(err error) { t.Error(err) })
-	testsupport.RequireNoError(t, err)
-	defer bed.Close()
+	bed := testsite.Start(t, testbed.Config{Binary: binary, Groups: []string{"group_1"}, DefersTarget: true})
 	runScenario := func(path string, onRequest func()) *bench.Report {
 		load, err := scenario.Load(path)
 		testsupport.RequireNoError(t, err)
 		report, err := bench.Run(t.Context(), bench.Options{
 			Scenario: load, Scale: 1, Binary: binary, Directory: filepath.Join(t.TempDir(), "run"), Plan: bed.Plan,
 			Progress: lineHandler(func(line []byte) {
-				if t.Logf("%s", line); bytes.Contains(line, []byte("start the target, the bridges and the orchestrators now")) {
+				t.Logf("%s", line)
+				if bytes.Contains(line, []byte("start the target, the bridges and the orchestrators now")) {
 					onRequest()
 				}
 			}),
@@ -69,12 +69,16 @@ func TestStartTargetWaitsForTheOperatorOfAnExistingTopology(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 		return report
 	}
-	unattended := runScenario(writeFile(t, "groups: {group_1: {client_count: 1}}\nsteps: [{action: start_target, timeout_s: 0.5}]"), func() {})
+	unattended := runScenario(writeFile(t,
+		"groups: {group_1: {client_count: 1}}\nsteps: [{action: start_target, timeout_s: 0.5}]"), func() {})
 	if unattended.ViolationCounts[history.RuleStepTimeout] != 1 || !unattended.InvariantsPassed {
 		t.Errorf("without a target the violations are %v, expected one step timeout", unattended.Violations)
 	}
-	steps := "compaction_interval_s: 0.3\nsteps:\n  - {action: wait, duration_s: 1.5}\n" + startTargetStep + "  - {action: seed, timeout_s: 60}\n"
-	if report := runScenario(writeScenario(t, steps), bed.StartDeferred); !report.HasPassed() || report.Steps[0].WriteCount == 0 {
-		t.Errorf("the violations are %v, with %d writes before start_target", report.Violations, report.Steps[0].WriteCount)
+	steps := "compaction_interval_s: 0.3\nsteps:\n  - {action: wait, duration_s: 1.5}\n" + startTargetStep +
+		"  - {action: seed, timeout_s: 60}\n"
+	if report := runScenario(writeScenario(t, steps), bed.StartDeferred); !report.HasPassed() ||
+		report.Steps[0].WriteCount == 0 {
+		t.Errorf("the violations are %v, with %d writes before start_target", report.Violations,
+			report.Steps[0].WriteCount)
 	}
 }

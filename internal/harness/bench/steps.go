@@ -27,12 +27,16 @@ const (
 
 var stepActions = map[scenario.StepAction]core.Action{
 	scenario.StepSeed: core.ActionSeed, scenario.StepVerify: core.ActionVerify, scenario.StepCutover: core.ActionMove,
-	scenario.StepPromote: core.ActionPromote, scenario.StepRollback: core.ActionRollback, scenario.StepRetire: core.ActionRetire,
-	scenario.StepPause: core.ActionPause, scenario.StepResume: core.ActionResume, scenario.StepRecover: core.ActionRecover,
+	scenario.StepPromote: core.ActionPromote, scenario.StepRollback: core.ActionRollback,
+	scenario.StepRetire: core.ActionRetire,
+	scenario.StepPause:  core.ActionPause, scenario.StepResume: core.ActionResume,
+	scenario.StepRecover: core.ActionRecover,
 }
 
 // destinations gives the cluster that must serve a step's target groups afterwards.
-var destinations = map[scenario.StepAction]int{scenario.StepCutover: workload.TargetIndex, scenario.StepRollback: workload.SourceIndex}
+var destinations = map[scenario.StepAction]int{
+	scenario.StepCutover: workload.TargetIndex, scenario.StepRollback: workload.SourceIndex,
+}
 
 // runSteps executes the steps and waits for their events. After a failed step it
 // skips the other steps and ends the events at once.
@@ -54,7 +58,9 @@ func (r *run) runSteps(ctx context.Context) {
 }
 
 func (r *run) replaceWithWait(index int, step scenario.Step) scenario.Step {
-	wait := scenario.Step{Action: scenario.StepWait, Duration: min(step.Timeout, controlStepDuration), Events: step.Events}
+	wait := scenario.Step{
+		Action: scenario.StepWait, Duration: min(step.Timeout, controlStepDuration), Events: step.Events,
+	}
 	if r.options.ControlReport != nil {
 		wait.Duration = scenario.Seconds(r.options.ControlReport.Steps[index].DurationS)
 	}
@@ -134,7 +140,8 @@ func (r *run) completeStep(ctx context.Context, s *site, step scenario.Step) err
 		if previous == nil || previous.Error() != err.Error() {
 			r.progress.printLine("%v", err)
 		}
-		if previous = err; !wakeup.Sleep(ctx, time.Until(issuedAt.Add(reissueInterval))) {
+		previous = err
+		if !wakeup.Sleep(ctx, time.Until(issuedAt.Add(reissueInterval))) {
 			return fmt.Errorf("not complete after %v s: %w", step.Timeout, err)
 		}
 	}
@@ -150,12 +157,15 @@ func (r *run) issueStep(ctx context.Context, s *site, step scenario.Step) error 
 		command.Group = r.scenario.GetRoutedGroup(step.Target, s.Site)
 	}
 	if step.Action == scenario.StepRecover {
-		command.Primary = map[string]kv.ClusterName{scenario.TargetOldCluster: s.Site.Source.Name, scenario.TargetNewCluster: s.Site.Target.Name}[step.Target]
+		command.Primary = map[string]kv.ClusterName{
+			scenario.TargetOldCluster: s.Site.Source.Name, scenario.TargetNewCluster: s.Site.Target.Name,
+		}[step.Target]
 	}
 	command.AbandonsSource = step.Action == scenario.StepRetire && r.isSourceDestroyed(s)
 	var activity string
 	_, err := r.monitor.Orchestrator.RunStep(ctx, s.Name, command, func(progress core.Progress) {
-		if activity = progress.Message; progress.Total > 0 {
+		activity = progress.Message
+		if progress.Total > 0 {
 			activity += fmt.Sprintf(" (%d/%d %s)", progress.Done, progress.Total, progress.Unit)
 		}
 		r.progress.setDetail(activity)
@@ -203,7 +213,8 @@ func (r *run) waitForClients(ctx context.Context, s *site, target string, destin
 	return testbed.WaitUntil(ctx, reissueInterval, func(context.Context) error {
 		count, err := s.generators.CountMisplaced(ctx, groups, destination)
 		if err == nil && count > 0 {
-			err = fmt.Errorf("%d reachable clients of %s are not served by %s %s", count, target, s.Name, s.listClusters()[destination].Name)
+			err = fmt.Errorf("%d reachable clients of %s are not served by %s %s", count, target, s.Name,
+				s.listClusters()[destination].Name)
 		}
 		return err
 	})

@@ -27,7 +27,7 @@ func newV2Reader(planned plan.Cluster, dial network.DialFunc) *etcdReader {
 func (e *etcdReader) watchNode(ctx context.Context, address string, dial network.DialFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timer := time.AfterFunc(memberSilenceTimeout, cancel)
+	timer := time.AfterFunc(memberIdleTimeout, cancel)
 	defer timer.Stop()
 	session, err := wire.DialSession(ctx, codec.V2, address, kv.Hello{Client: 1, Unmanaged: true}, dial)
 	if err != nil {
@@ -38,11 +38,13 @@ func (e *etcdReader) watchNode(ctx context.Context, address string, dial network
 	if err != nil || update.Notice.Keyspace == 0 {
 		return
 	}
-	cursor, err := session.Do(ctx, &kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.KeyRange{Key: []byte(cursorKey)}}}})
+	cursor, err := session.Do(ctx,
+		&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.KeyRange{Key: []byte(cursorKey)}}}})
 	if err != nil {
 		return
 	}
-	recorded, watch := e.selectHistory(uint64(update.Notice.Keyspace)), kv.WatchRequest{Keys: kv.Prefix(""), StartRevision: 1}
+	recorded, watch := e.selectHistory(uint64(update.Notice.Keyspace)),
+		kv.WatchRequest{Keys: kv.Prefix(""), StartRevision: 1}
 	if last := recorded.getLast(); last != 0 {
 		watch.StartRevision = last + 1
 	} else if pairs := cursor.Result.Range.KVs; len(pairs) > 0 {
@@ -67,7 +69,7 @@ func (e *etcdReader) recordUpdates(ctx context.Context, session kv.Session, reco
 		}
 		e.mutex.Lock()
 		for _, watch := range update.Watches {
-			timer.Reset(memberSilenceTimeout)
+			timer.Reset(memberIdleTimeout)
 			for _, event := range watch.Events {
 				recorded.addEvent(encodeEvent(event))
 			}

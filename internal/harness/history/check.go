@@ -61,7 +61,7 @@ type site struct {
 	// finalRevision is that of the latest complete final scan, or 0.
 	finalRevision kv.Revision
 	// revisions has an element for each revision of each span, and one after each span; see findRevisionIndex.
-	revisions []revisionFacts
+	revisions []observedRevision
 	locks     revisionLocks
 	leases    map[kv.LeaseID]*lease
 	model     *model
@@ -135,13 +135,16 @@ func newRun(directory string, manifest *Manifest) *run {
 			reserved = append(reserved, interval[kv.Revision]{bounds[0], bounds[1]})
 		}
 		r.sites = append(r.sites, &site{
-			violationLog: r.newViolationLog(), index: index, name: cmp.Or(described.Name, fmt.Sprintf("site-%d", index+1)),
-			start: max(described.StartRevision, 1), faultWindows: mergeIntervals(windows), doubleFaults: findOverlaps(faults),
-			reserved: mergeIntervals(reserved),
+			violationLog: r.newViolationLog(), index: index,
+			name:  cmp.Or(described.Name, fmt.Sprintf("site-%d", index+1)),
+			start: max(described.StartRevision, 1), faultWindows: mergeIntervals(windows),
+			doubleFaults: findOverlaps(faults),
+			reserved:     mergeIntervals(reserved),
 		})
 	}
 	for index := range manifest.ShardCount {
-		r.shards = append(r.shards, &shard{violationLog: r.newViolationLog(), index: index, parts: make([]sitePart, len(r.sites))})
+		r.shards = append(r.shards,
+			&shard{violationLog: r.newViolationLog(), index: index, parts: make([]sitePart, len(r.sites))})
 	}
 	return r
 }
@@ -186,10 +189,14 @@ func (r *run) assignGroups() {
 			c.group = groups[key]
 		}
 	}
-	slices.SortFunc(r.groups, func(a, b *group) int { return cmp.Or(a.site.index-b.site.index, cmp.Compare(a.name, b.name)) })
+	slices.SortFunc(r.groups, func(a, b *group) int {
+		return cmp.Or(a.site.index-b.site.index, cmp.Compare(a.name, b.name))
+	})
 	for index, g := range r.groups {
 		g.index = index
-		g.overloadWindows = r.mergeOverloads(recoveryTime, func(event Event) bool { return g.site.index == 0 && event.Target == g.name })
+		g.overloadWindows = r.mergeOverloads(recoveryTime, func(event Event) bool {
+			return g.site.index == 0 && event.Target == g.name
+		})
 	}
 }
 
@@ -197,14 +204,14 @@ func (r *run) assignGroups() {
 func (s *shard) verifyRecord(r *record) {
 	switch r.kind {
 	case recordInvoke:
-		r.operation.floor = s.getClient(r.operation.call.Client).floor
+		r.operation.minRevision = s.getClient(r.operation.call.Client).minRevision
 	case recordReturn:
 		op, c := r.operation, s.getClient(r.operation.call.Client)
 		if op.call.Type.isRead() && op.reply.Outcome == OutcomeOK {
 			s.verifyRead(op, c)
 		}
 		if op.showsRevision() {
-			c.raiseFloor(observation{op.reply.Revision, r.time, c, op.id})
+			c.raiseMinRevision(observation{op.reply.Revision, r.time, c, op.id})
 		}
 		s.verifyDrained(op, c)
 		s.meter.measureOperation(op, c)

@@ -27,8 +27,9 @@ func formatResult(result *Result) string {
 
 func newSimulationConfig(seed int) simulationConfig {
 	return simulationConfig{
-		seed: uint64(seed), shardCount: 1 + seed%3, clientCount: 20, keyCount: []int{4, 300}[seed/4%2], operationCount: 2500,
-		clockError: []microseconds{0, 0, 20 * millisecond}[seed/8%3],
+		seed: uint64(seed), shardCount: 1 + seed%3, clientCount: 20, keyCount: []int{4, 300}[seed/4%2],
+		operationCount: 2500,
+		clockError:     []microseconds{0, 0, 20 * millisecond}[seed/8%3],
 	}
 }
 
@@ -45,8 +46,10 @@ func TestValidHistoriesPass(t *testing.T) {
 			if result.UnknownOutcomeCount == 0 || config.observer != observerNever && result.ExpiredLeaseCount == 0 {
 				t.Errorf("expected unknown outcomes and expired leases:\n%s", formatResult(result))
 			}
-			if config.observer == observerAlways && result.UnresolvedRevisionCount != 0 || config.observer == observerNever && result.UnresolvedRevisionCount == 0 {
-				t.Errorf("%d unresolved revisions with observer mode %d", result.UnresolvedRevisionCount, config.observer)
+			if config.observer == observerAlways && result.UnresolvedRevisionCount != 0 ||
+				config.observer == observerNever && result.UnresolvedRevisionCount == 0 {
+				t.Errorf("%d unresolved revisions with observer mode %d", result.UnresolvedRevisionCount,
+					config.observer)
 			}
 		})
 	}
@@ -77,9 +80,12 @@ func TestStoreBugsNameTheirPromise(t *testing.T) {
 				config := newSimulationConfig(seed * 7)
 				config.bug = test.bug
 				result := checkHistory(t, simulateHistory(t, config))
-				isNamed := slices.ContainsFunc(result.Violations, func(v Violation) bool { return v.Promise == test.promise })
+				isNamed := slices.ContainsFunc(result.Violations, func(v Violation) bool {
+					return v.Promise == test.promise
+				})
 				if !isNamed || result.HasPassed() || result.InvariantsPassed != test.isLimit {
-					t.Fatalf("seed %d: expected a violation of %s:\n%s", config.seed, test.promise, formatResult(result))
+					t.Fatalf("seed %d: expected a violation of %s:\n%s", config.seed, test.promise,
+						formatResult(result))
 				}
 			}
 		})
@@ -91,12 +97,14 @@ func BenchmarkCheck(b *testing.B) {
 	for _, operationCount := range []int{200_000, 2_000_000} {
 		b.Run(fmt.Sprint("operations=", operationCount), func(b *testing.B) {
 			directory := simulateHistory(b, simulationConfig{
-				shardCount: 8, clientCount: operationCount / 200, keyCount: operationCount / 4, operationCount: operationCount,
+				shardCount: 8, clientCount: operationCount / 200, keyCount: operationCount / 4,
+				operationCount: operationCount,
 			})
 			b.ReportAllocs()
 			var result *Result
 			for b.Loop() {
-				if result = checkHistory(b, directory); !result.HasPassed() {
+				result = checkHistory(b, directory)
+				if !result.HasPassed() {
 					b.Fatal(formatResult(result))
 				}
 			}
@@ -114,7 +122,9 @@ func BenchmarkRecordGet(b *testing.B) {
 	client, key := writer.StartClient(0, "group"), NewKey(dataKeyspace, 1_000_000)
 	for b.Loop() {
 		id := writer.Invoke(&Invocation{Type: Get, Client: client, Scope: Scope{ScopeKey, key}})
-		writer.Return(id, &Reply{Outcome: OutcomeOK, Revision: 5_000_000, Items: []Item{{key, id, 1000, 4_000_000, 3, 0}}})
+		writer.Return(id, &Reply{
+			Outcome: OutcomeOK, Revision: 5_000_000, Items: []Item{{key, id, 1000, 4_000_000, 3, 0}},
+		})
 	}
 	if err := writer.Close(); err != nil {
 		b.Fatal(err)

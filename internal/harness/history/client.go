@@ -17,8 +17,8 @@ type client struct {
 	faults           []clientFault
 	// slowGrants holds the grants that took at least half of their TTL.
 	slowGrants []slowGrant
-	// floor is the highest revision that the client has seen so far in the third pass.
-	floor observation
+	// minRevision is the highest revision that the client has seen so far in the third pass.
+	minRevision observation
 }
 
 type clientFault struct {
@@ -33,21 +33,25 @@ func (c *client) String() string {
 	return fmt.Sprintf("client %d.%d in %s", c.shard, c.id, c.groupName)
 }
 
-func (c *client) raiseFloor(seen observation) {
-	if seen.revision > c.floor.revision {
-		c.floor = seen
+func (c *client) raiseMinRevision(seen observation) {
+	if seen.revision > c.minRevision.revision {
+		c.minRevision = seen
 	}
 }
 
 func (c *client) endFault(kind ClientFault, now microseconds) {
-	if index := slices.IndexFunc(c.faults, func(f clientFault) bool { return f.kind == kind && f.end == never }); index >= 0 {
+	if index := slices.IndexFunc(c.faults, func(f clientFault) bool {
+		return f.kind == kind && f.end == never
+	}); index >= 0 {
 		c.faults[index].end = now
 	}
 }
 
 // isExcluded reports whether an event on c excludes a measurement from the limits.
 func (c *client) isExcluded(measured period) bool {
-	return slices.ContainsFunc(c.faults, func(f clientFault) bool { return measured.overlaps(period{f.start, f.end + recoveryTime}) })
+	return slices.ContainsFunc(c.faults, func(f clientFault) bool {
+		return measured.overlaps(period{f.start, f.end + recoveryTime})
+	})
 }
 
 // wasUnreachable reports whether c was paused or partitioned at some time in during.

@@ -28,14 +28,17 @@ func TestClockStepMovesNeitherRecordsNorManifest(t *testing.T) {
 	defer writer.Close()
 	now = stepWallClock(t, start.Add(time.Second), time.Hour)
 	writer.StartClient(0, "group")
-	manifest := Manifest{LoadStart: now, LoadEnd: now, Steps: []Step{{Start: now, End: now}}, Events: []Event{{Start: now, End: now}}}
+	manifest := Manifest{
+		LoadStart: now, LoadEnd: now, Steps: []Step{{Start: now, End: now}}, Events: []Event{{Start: now, End: now}},
+	}
 	writer.AlignManifest(&manifest)
 	expected := start.Add(time.Second).UnixMicro()
 	if writer.lastTime != expected {
 		t.Errorf("the record has time %d, expected %d", writer.lastTime, expected)
 	}
 	for index, aligned := range []time.Time{
-		manifest.LoadStart, manifest.LoadEnd, manifest.Steps[0].Start, manifest.Steps[0].End, manifest.Events[0].Start, manifest.Events[0].End,
+		manifest.LoadStart, manifest.LoadEnd, manifest.Steps[0].Start, manifest.Steps[0].End, manifest.Events[0].Start,
+		manifest.Events[0].End,
 	} {
 		if aligned.UnixMicro() != expected {
 			t.Errorf("manifest time %d is %d, expected %d", index, aligned.UnixMicro(), expected)

@@ -60,7 +60,8 @@ func (s *shard) collectRecord(r *record) {
 	switch r.kind {
 	case recordStartClient:
 		s.clients = append(s.clients, &client{
-			shard: s.index, id: ClientID(len(s.clients) + 1), site: s.sites[r.site], groupName: r.text, crashed: never, stopped: never,
+			shard: s.index, id: ClientID(len(s.clients) + 1), site: s.sites[r.site], groupName: r.text, crashed: never,
+			stopped: never,
 		})
 	case recordCrashClient:
 		c := s.getClient(r.client)
@@ -94,8 +95,10 @@ func (s *shard) collectRecord(r *record) {
 		l := s.getLease(s.getClient(r.client), r.lease)
 		l.abandoned = min(l.abandoned, r.time)
 	case recordFirstRenewalTimeout:
-		// Only simultaneous faults may cause an outage of this length. With fewer, the store has made the client give the lease up.
-		if c := s.getClient(r.client); !c.site.doubleFaults.overlaps(period{r.time - microseconds(FirstRenewalTimeout.Microseconds()), r.time}) {
+		// Only simultaneous faults may cause an outage of this length. With fewer, the store has made the client give
+		// the lease up.
+		if c := s.getClient(r.client); !c.site.doubleFaults.overlaps(
+			period{r.time - microseconds(FirstRenewalTimeout.Microseconds()), r.time}) {
 			l := s.getLease(c, r.lease)
 			l.abandoned = min(l.abandoned, r.time)
 		}
@@ -106,7 +109,9 @@ func (s *shard) collectRecord(r *record) {
 	case recordAnomaly:
 		s.addViolation(RuleAnomaly, subject{site: s.sites[r.site], time: r.time}, "%s", r.text)
 	case recordBeginScan:
-		s.scans = append(s.scans, &scan{Scan: Scan{r.site, kv.ClusterName(r.text), r.revision, r.flag}, started: r.time})
+		s.scans = append(s.scans, &scan{
+			Scan: Scan{r.site, kv.ClusterName(r.text), r.revision, r.flag}, started: r.time,
+		})
 		s.collectRevision(s.sites[r.site], r.revision)
 	case recordScanItems:
 		s.collectItems(s.sites[s.scans[r.scan-1].Site], r.items)

@@ -38,8 +38,8 @@ type operation struct {
 	call                         Invocation
 	reply                        Reply
 	scheduled, invoked, returned microseconds
-	// floor is for the visitor: what the client had seen at the invocation.
-	floor observation
+	// minRevision is for the visitor: what the client had seen at the invocation.
+	minRevision observation
 }
 
 // decoder decodes the records of one shard. Before recordClose, it reports a
@@ -103,7 +103,8 @@ func (d *decoder) decodeRecord() {
 	case recordEvents:
 		r.watch, r.items = d.readWatch(), d.readItems()
 	case recordEndWatch:
-		r.watch, r.reason, r.revision = d.readWatch(), WatchEnd(d.readBounded("reason", 1, int64(WatchBehind))), d.readRevision()
+		r.watch, r.reason, r.revision = d.readWatch(), WatchEnd(d.readBounded("reason", 1, int64(WatchBehind))),
+			d.readRevision()
 	case recordLeaseLost, recordFirstRenewalTimeout:
 		r.client, r.lease = d.readClient(), kv.LeaseID(d.readNumber())
 	case recordToken:
@@ -150,7 +151,8 @@ func (d *decoder) readInvocation() *operation {
 	case call.Type.isRead():
 		call.Scope = d.readScope()
 		flags := d.readNumber()
-		call.HasFrom, call.ExcludeFrom, call.Monotonic = flags&flagHasFrom != 0, flags&flagExcludeFrom != 0, flags&flagMonotonic != 0
+		call.HasFrom, call.ExcludeFrom, call.Monotonic = flags&flagHasFrom != 0, flags&flagExcludeFrom != 0,
+			flags&flagMonotonic != 0
 		call.Limit, call.Revision = int(d.readBounded("limit", 0, math.MaxInt)), d.readRevision()
 		if call.HasFrom {
 			call.From = d.readKey()
@@ -235,7 +237,8 @@ func (d *decoder) readScope() Scope {
 func (d *decoder) readKey() Key {
 	key := Key(d.readNumber())
 	if key.GetKeyspace() >= len(d.manifest.Keyspaces) {
-		d.setError("a key is in keyspace %d; the manifest has %d keyspaces", key.GetKeyspace(), len(d.manifest.Keyspaces))
+		d.setError("a key is in keyspace %d; the manifest has %d keyspaces", key.GetKeyspace(),
+			len(d.manifest.Keyspaces))
 	}
 	return key
 }

@@ -33,13 +33,16 @@ func (e *explainer) findDeletionCause(revision kv.Revision, seen []Key, isFull b
 	var effects [][]Key
 	var writes []*write
 	findEffect := func(keys []Key) ([]Key, bool) {
-		effect := slices.DeleteFunc(slices.Clone(keys), func(key Key) bool { return !e.model.keys[key].isRequired(revision - 1) })
+		effect := slices.DeleteFunc(slices.Clone(keys), func(key Key) bool {
+			return !e.model.keys[key].isRequired(revision - 1)
+		})
 		slices.Sort(effect)
 		return effect, containsAll(effect, seen) && (!isFull || len(effect) == len(seen))
 	}
 	first := e.model.keys[seen[0]].getItem(seen[0], revision-1)
 	for _, w := range e.deleters[seen[0]] {
-		if _, isTooLate := e.findEarlierObservation(revision, w.invoked, w.client); isTooLate || w.kind == Unlock && w.compared != first.CreateRevision {
+		if _, isTooLate := e.findEarlierObservation(revision, w.invoked, w.client); isTooLate ||
+			w.kind == Unlock && w.compared != first.CreateRevision {
 			continue
 		}
 		if effect, fits := findEffect(w.keys); fits {

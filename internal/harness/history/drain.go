@@ -17,7 +17,8 @@ func (s *shard) verifyDrained(op *operation, c *client) {
 	// A cancelled renewal and the requests of a crashed client may have no Return.
 	isAbandoned := op.reply.Outcome == OutcomeUnknown && (op.call.Type == Renew || !s.exceedsDrainTimeout(c.crashed))
 	if min(op.scheduled, op.invoked) <= s.load.end && s.exceedsDrainTimeout(op.returned) && !isAbandoned {
-		s.addViolation(RuleDrainTimeout, subject{client: c, keys: op.call.Keys, revision: op.reply.Revision, time: op.scheduled},
+		s.addViolation(RuleDrainTimeout,
+			subject{client: c, keys: op.call.Keys, revision: op.reply.Revision, time: op.scheduled},
 			"%v was still outstanding %v after the load ended", s.describeOperation(op, c), DrainTimeout)
 	}
 }

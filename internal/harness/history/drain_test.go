@@ -16,8 +16,12 @@ func TestDrainTimeout(t *testing.T) {
 		s.recordScan(Scan{Revision: 1, Final: true})
 	}
 	runScriptCases(t, []scriptCase{
-		{"write acknowledged within the timeout", []Rule{RuleScanResult, RuleMissedEvent}, func(s *script) { finishWithoutSlowPut(s, timeout) }},
-		{"write acknowledged after the timeout", []Rule{RuleDrainTimeout}, func(s *script) { finishWithoutSlowPut(s, timeout+second) }},
+		{"write acknowledged within the timeout", []Rule{RuleScanResult, RuleMissedEvent}, func(s *script) {
+			finishWithoutSlowPut(s, timeout)
+		}},
+		{"write acknowledged after the timeout", []Rule{RuleDrainTimeout}, func(s *script) {
+			finishWithoutSlowPut(s, timeout+second)
+		}},
 		{"write acknowledged within the clock error of the timeout", []Rule{RuleDrainTimeout}, func(s *script) {
 			s.manifest.ClockError = time.Second
 			finishWithoutSlowPut(s, timeout)

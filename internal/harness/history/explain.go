@@ -120,7 +120,10 @@ func (e *explainer) isSeenInFull(revision kv.Revision) bool {
 }
 
 func (e *explainer) getSubject(revision kv.Revision, keys ...Key) subject {
-	return subject{site: e.site, keys: keys, revision: revision, time: min(e.getFacts(revision).firstSeen.time, e.load.end)}
+	return subject{
+		site: e.site, keys: keys, revision: revision,
+		time: min(e.getObservedState(revision).firstSeen.time, e.load.end),
+	}
 }
 
 func (e *explainer) explainRevision(revision kv.Revision) {
@@ -136,12 +139,14 @@ func (e *explainer) explainRevision(revision kv.Revision) {
 		e.explainDeletion(revision)
 	case e.isSeenInFull(revision):
 		e.addViolation(RuleUnexplainedRevision, e.getSubject(revision),
-			"no acknowledged write has revision %d, and the watches of all keyspaces passed it without an event", revision)
+			"no acknowledged write has revision %d, and the watches of all keyspaces passed it without an event",
+			revision)
 	default:
 		e.markUnresolved(revision)
 		if e.unclaimedCount > e.nextCause {
 			e.addViolation(RuleUnexplainedRevision, e.getSubject(revision),
-				"revision %d makes %d revisions without an acknowledged write; unknown outcomes and lease expiries allow %d",
+				"revision %d makes %d revisions without an acknowledged write; unknown outcomes and lease expiries "+
+					"allow %d",
 				revision, e.unclaimedCount, e.nextCause)
 		}
 	}
@@ -155,7 +160,7 @@ func (s *site) isResolvedThrough(revision kv.Revision) bool {
 // markUnresolved makes every key uncertain that revision may have changed.
 func (e *explainer) markUnresolved(revision kv.Revision) {
 	e.unresolved = append(e.unresolved, revision)
-	latest := e.getFacts(revision).firstSeen.time + e.clockError
+	latest := e.getObservedState(revision).firstSeen.time + e.clockError
 	markKey := func(history *keyHistory) { history.uncertainFrom = min(history.uncertainFrom, revision) }
 	for ; e.nextCause < len(e.causes) && e.causes[e.nextCause].time <= latest; e.nextCause++ {
 		next := e.causes[e.nextCause]
@@ -202,8 +207,10 @@ func (e *explainer) explainPut(revision kv.Revision, put Item) {
 func (e *explainer) reportDuplicate(w *write, about subject) {
 	about.client = w.client
 	if earlier := e.appliedAt[w]; earlier != 0 {
-		e.addViolation(RuleDuplicateWrite, about, "%v took effect at revisions %d and %d", e.describeWrite(w), earlier, about.revision)
+		e.addViolation(RuleDuplicateWrite, about, "%v took effect at revisions %d and %d", e.describeWrite(w), earlier,
+			about.revision)
 	} else {
-		e.addViolation(RuleDuplicateWrite, about, "%v took effect at revision %d, which its reply does not account for", e.describeWrite(w), about.revision)
+		e.addViolation(RuleDuplicateWrite, about, "%v took effect at revision %d, which its reply does not account for",
+			e.describeWrite(w), about.revision)
 	}
 }

@@ -31,7 +31,8 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 func checkFormatVersion(version int) error {
 	if version < firstFormatVersion || version > formatVersion {
-		return fmt.Errorf("version is %d; this binary reads versions %d to %d", version, firstFormatVersion, formatVersion)
+		return fmt.Errorf("version is %d; this binary reads versions %d to %d", version, firstFormatVersion,
+			formatVersion)
 	}
 	return nil
 }
@@ -114,8 +115,10 @@ func (e *encoder) appendInvocation(call *Invocation, queuedMicroseconds uint64) 
 	e.appendNumbers(uint64(call.Type), uint64(call.Client), queuedMicroseconds)
 	switch {
 	case call.Type.isRead():
-		flags := selectFlag(call.HasFrom, flagHasFrom) | selectFlag(call.ExcludeFrom, flagExcludeFrom) | selectFlag(call.Monotonic, flagMonotonic)
-		e.appendNumbers(uint64(call.Scope.Type), uint64(call.Scope.Key), flags, uint64(call.Limit), uint64(call.Revision))
+		flags := selectFlag(call.HasFrom, flagHasFrom) | selectFlag(call.ExcludeFrom, flagExcludeFrom) |
+			selectFlag(call.Monotonic, flagMonotonic)
+		e.appendNumbers(uint64(call.Scope.Type), uint64(call.Scope.Key), flags, uint64(call.Limit),
+			uint64(call.Revision))
 		if call.HasFrom {
 			e.appendNumbers(uint64(call.From))
 		}
@@ -140,7 +143,8 @@ const (
 
 func (e *encoder) appendReply(reply *Reply) {
 	hasWriteResult := reply.DeletedCount != 0 || reply.Lease != 0 || len(reply.MissingLeases) != 0
-	flags := selectFlag(reply.More, flagMore) | selectFlag(len(reply.Items) != 0, flagItems) | selectFlag(hasWriteResult, flagWriteResult)
+	flags := selectFlag(reply.More, flagMore) | selectFlag(len(reply.Items) != 0, flagItems) |
+		selectFlag(hasWriteResult, flagWriteResult)
 	e.appendNumbers(uint64(reply.Outcome), flags, uint64(reply.Revision))
 	if len(reply.Items) != 0 {
 		e.appendItems(reply.Items)

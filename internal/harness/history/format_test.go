@@ -44,7 +44,10 @@ func TestKeysMatchTheirBytes(t *testing.T) {
 }
 
 func TestParseKeyRejectsForeignKeys(t *testing.T) {
-	for _, text := range []string{"", "/data/1", "data/1/11", "/data/2/11", "/data/1/011", "/data/1/11x", "/other/1/11", "/data/1/99999999999999991"} {
+	for _, text := range []string{
+		"", "/data/1", "data/1/11", "/data/2/11", "/data/1/011", "/data/1/11x", "/other/1/11",
+		"/data/1/99999999999999991",
+	} {
 		if key, ok := (Keyspaces{{"data", 10}}).ParseKey([]byte(text)); ok {
 			t.Errorf("ParseKey(%q) accepted it as %d", text, key)
 		}
@@ -66,18 +69,21 @@ func TestConcurrentRecordsSpanBlocks(t *testing.T) {
 		clients.Go(func() {
 			client := writer.StartClient(0, "group")
 			for range getCount {
-				writer.Return(writer.Invoke(&Invocation{Type: Get, Client: client, Scope: Scope{ScopeKey, keyA}}), &Reply{Outcome: OutcomeOK, Revision: 1})
+				writer.Return(writer.Invoke(&Invocation{Type: Get, Client: client, Scope: Scope{ScopeKey, keyA}}),
+					&Reply{Outcome: OutcomeOK, Revision: 1})
 			}
 		})
 	}
 	clients.Wait()
 	writer.EndScan(writer.BeginScan(Scan{Revision: 1, Final: true}))
 	saveHistory(t, directory, &Manifest{
-		Keyspaces: Keyspaces{{"data", 1}}, Sites: []Site{{}}, ShardCount: 1, LoadStart: start.Add(-time.Minute), LoadEnd: time.Now().Add(time.Minute),
+		Keyspaces: Keyspaces{{"data", 1}}, Sites: []Site{{}}, ShardCount: 1, LoadStart: start.Add(-time.Minute),
+		LoadEnd: time.Now().Add(time.Minute),
 	}, writer, writer)
 	writer.RecordAnomaly(0, "a record after Close is discarded")
 	if result := checkHistory(t, directory); !result.HasPassed() || result.ReadCount != clientCount*getCount {
-		t.Errorf("expected a pass with %d reads, but found %d:\n%s", clientCount*getCount, result.ReadCount, formatResult(result))
+		t.Errorf("expected a pass with %d reads, but found %d:\n%s", clientCount*getCount, result.ReadCount,
+			formatResult(result))
 	}
 }
 
@@ -153,16 +159,20 @@ func TestDroppedOrRepeatedBlockIsRefused(t *testing.T) {
 	for range 3 * blockBytes / 100 {
 		writer.RecordAnomaly(0, strings.Repeat("x", 100))
 	}
-	saveHistory(t, directory, &Manifest{Sites: []Site{{}}, ShardCount: 1, LoadStart: time.Now(), LoadEnd: time.Now()}, writer)
+	saveHistory(t, directory, &Manifest{Sites: []Site{{}}, ShardCount: 1, LoadStart: time.Now(), LoadEnd: time.Now()},
+		writer)
 	data, err := os.ReadFile(getShardPath(directory, 0))
 	if err != nil {
 		t.Fatal(err)
 	}
-	getBlockEnd := func(start int) int { return start + blockHeaderBytes + int(binary.LittleEndian.Uint32(data[start:])) }
+	getBlockEnd := func(start int) int {
+		return start + blockHeaderBytes + int(binary.LittleEndian.Uint32(data[start:]))
+	}
 	start := getBlockEnd(fileHeaderBytes)
 	end := getBlockEnd(start)
 	for copyCount := range 3 {
-		if err := os.WriteFile(getShardPath(directory, 0), slices.Concat(data[:start], bytes.Repeat(data[start:end], copyCount), data[end:]), 0o600); err != nil {
+		if err := os.WriteFile(getShardPath(directory, 0),
+			slices.Concat(data[:start], bytes.Repeat(data[start:end], copyCount), data[end:]), 0o600); err != nil {
 			t.Fatal(err)
 		}
 		if _, err := Check(t.Context(), directory); (err == nil) != (copyCount == 1) {
@@ -177,7 +187,8 @@ func FuzzCheck(f *testing.F) {
 	var manifest []byte
 	for seed := range 4 {
 		directory := simulateHistory(f, simulationConfig{
-			seed: uint64(seed), shardCount: 1, clientCount: 2, keyCount: 4, operationCount: 24, observer: observerMode(seed),
+			seed: uint64(seed), shardCount: 1, clientCount: 2, keyCount: 4, operationCount: 24,
+			observer: observerMode(seed),
 		})
 		data, err := os.ReadFile(getShardPath(directory, 0))
 		if err != nil {
@@ -200,7 +211,8 @@ func FuzzCheck(f *testing.F) {
 		if err := os.WriteFile(getShardPath(directory, 0), slices.Concat(header, records), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if result, err := Check(t.Context(), directory); err == nil && result.HasPassed() != (len(result.Violations) == 0) {
+		if result, err := Check(t.Context(), directory); err == nil &&
+			result.HasPassed() != (len(result.Violations) == 0) {
 			t.Errorf("the verdict does not match the violations:\n%s", formatResult(result))
 		}
 	})

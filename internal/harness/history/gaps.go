@@ -8,11 +8,12 @@ import (
 )
 
 const (
-	// A primary that may have lost history jumps to its Unix time in microseconds, and by at least minJumpLength.
-	minJumpLength       = 1 << 16
+	// A primary that may have lost history bumps its revision to its Unix time in microseconds, and by at least
+	// minBumpLength.
+	minBumpLength       = 1 << 16
 	maxServerClockError = 24 * 3600 * second
-	// maxJumpDelay is the longest time from the end of a fault to a jump that it causes without a step.
-	maxJumpDelay = 60 * second
+	// maxBumpDelay is the longest time from the end of a fault to a revision bump that it causes without a step.
+	maxBumpDelay = 60 * second
 )
 
 // revisionSpan is a range of revisions without a gap. Clients saw both of its ends.
@@ -22,14 +23,14 @@ type revisionSpan struct {
 	offset int
 }
 
-// spanTable holds the span of the seen revisions in each aligned block of minJumpLength revisions.
+// spanTable holds the span of the seen revisions in each aligned block of minBumpLength revisions.
 type spanTable map[kv.Revision]*revisionSpan
 
 func (t spanTable) addSpan(added revisionSpan) {
-	if span := t[added.first/minJumpLength]; span != nil {
+	if span := t[added.first/minBumpLength]; span != nil {
 		span.first, span.last = min(span.first, added.first), max(span.last, added.last)
 	} else {
-		t[added.first/minJumpLength] = new(added)
+		t[added.first/minBumpLength] = new(added)
 	}
 }
 
@@ -56,8 +57,11 @@ func (s *site) findSpans(highest kv.Revision, maxCount int) {
 		if next.first > highest {
 			break
 		}
-		if next.first > current.last && next.first-current.last >= minJumpLength && remainingCount > 0 && s.isJumpTarget(next.first) {
-			s.spans = append(s.spans, revisionSpan{first: next.first, last: next.first, offset: current.offset + int(current.last-current.first) + 2})
+		if next.first > current.last && next.first-current.last >= minBumpLength && remainingCount > 0 &&
+			s.isBumpTarget(next.first) {
+			s.spans = append(s.spans, revisionSpan{
+				first: next.first, last: next.first, offset: current.offset + int(current.last-current.first) + 2,
+			})
 			current = &s.spans[len(s.spans)-1]
 		}
 		addedCount := min(max(current.last, min(next.last, highest))-current.last, remainingCount)
@@ -66,21 +70,23 @@ func (s *site) findSpans(highest kv.Revision, maxCount int) {
 	s.head = s.spans[len(s.spans)-1].last
 }
 
-// isJumpTarget reports whether a jump during the load can have led to revision.
-func (s *site) isJumpTarget(revision kv.Revision) bool {
-	return s.load.start-maxServerClockError <= microseconds(revision) && microseconds(revision) <= s.load.end+maxServerClockError
+// isBumpTarget reports whether a revision bump during the load can have led to revision.
+func (s *site) isBumpTarget(revision kv.Revision) bool {
+	return s.load.start-maxServerClockError <= microseconds(revision) &&
+		microseconds(revision) <= s.load.end+maxServerClockError
 }
 
-// hasJumpCause reports whether a fault explains a jump to revision, which is also the time of that jump.
-// An overload does not: load alone must cause no restart and no forced rollback.
-func (s *site) hasJumpCause(revision kv.Revision) bool {
-	jumpTime := microseconds(revision)
+// hasBumpCause reports whether a fault explains a revision bump to revision, which is also the time of that revision
+// bump. An overload does not: load alone must cause no restart and no forced rollback.
+func (s *site) hasBumpCause(revision kv.Revision) bool {
+	bumpTime := microseconds(revision)
 	isInRollback := slices.ContainsFunc(s.Steps, func(step Step) bool {
-		return step.Action == "rollback" && convertTime(step.Start) <= jumpTime && jumpTime <= convertTime(step.End)+recoveryTime
+		return step.Action == "rollback" && convertTime(step.Start) <= bumpTime &&
+			bumpTime <= convertTime(step.End)+recoveryTime
 	})
 	return s.HasUnknownFaults || slices.ContainsFunc(s.Events, func(event Event) bool {
-		return event.hitsSite(s.index) && !event.IsOverload && convertTime(event.Start) <= jumpTime+s.clockError &&
-			(jumpTime <= convertTime(event.End)+maxJumpDelay || isInRollback)
+		return event.hitsSite(s.index) && !event.IsOverload && convertTime(event.Start) <= bumpTime+s.clockError &&
+			(bumpTime <= convertTime(event.End)+maxBumpDelay || isInRollback)
 	})
 }
 
@@ -98,15 +104,16 @@ func (s *site) findRevisionIndex(revision kv.Revision) (index int, found bool) {
 // explainGap accounts for the revisions between two spans. Unless the watches of all keyspaces
 // crossed the gap, writes of unknown outcome and lease expiries may have taken some of them.
 func (e *explainer) explainGap(before, after revisionSpan) {
-	if !e.hasJumpCause(after.first) {
-		e.addViolation(RuleUnexplainedRevision, subject{revision: after.first}, "the revision jumps from %d to %d, but no fault precedes that time", before.last, after.first)
+	if !e.hasBumpCause(after.first) {
+		e.addViolation(RuleUnexplainedRevision, subject{revision: after.first},
+			"the revision is bumped from %d to %d, but no fault precedes that time", before.last, after.first)
 	}
 	if !e.isSeenInFull(before.last+1) || !e.isSeenInFull(after.first-1) {
 		e.markUnresolved(before.last + 1)
 	}
 }
 
-// isJumpEnd reports whether the first revision of span, which follows a gap, has neither a write nor an event.
-func (e *explainer) isJumpEnd(span revisionSpan) bool {
-	return e.getFacts(span.first).writer == nil && len(e.seen[span.first]) == 0
+// isBumpEnd reports whether the first revision of span, which follows a gap, has neither a write nor an event.
+func (e *explainer) isBumpEnd(span revisionSpan) bool {
+	return e.getObservedState(span.first).writer == nil && len(e.seen[span.first]) == 0
 }

@@ -75,7 +75,10 @@ func (s *shard) getLease(c *client, id kv.LeaseID) *lease {
 		if part.leases == nil {
 			part.leases = map[kv.LeaseID]*lease{}
 		}
-		l = &lease{id: id, owner: c, revokeSent: never, missingSent: never, missingReturned: never, abandoned: never, renewalsSent: period{never, 0}}
+		l = &lease{
+			id: id, owner: c, revokeSent: never, missingSent: never, missingReturned: never, abandoned: never,
+			renewalsSent: period{never, 0},
+		}
 		part.leases[id] = l
 	}
 	return l
@@ -134,11 +137,14 @@ type slowGrant struct {
 }
 
 // wasDiscardedByGrant reports whether l appears only in unconfirmed renewals during one slow grant of its
-// client, and lasted its TTL. The library's Grant renews a lease whose reply came late, and does not return one that has expired.
+// client, and lasted its TTL. The library's Grant renews a lease whose reply came late, and does not return one that
+// has expired.
 func (l *lease) wasDiscardedByGrant() bool {
-	return l.grantCount == 0 && l.lastAcknowledgedSend == 0 && !l.isUsed && slices.ContainsFunc(l.owner.slowGrants, func(grant slowGrant) bool {
-		return grant.start <= l.renewalsSent.start && l.renewalsSent.end <= grant.end && grant.start+grant.ttl <= l.missingReturned
-	})
+	return l.grantCount == 0 && l.lastAcknowledgedSend == 0 && !l.isUsed &&
+		slices.ContainsFunc(l.owner.slowGrants, func(grant slowGrant) bool {
+			return grant.start <= l.renewalsSent.start && l.renewalsSent.end <= grant.end &&
+				grant.start+grant.ttl <= l.missingReturned
+		})
 }
 
 // mergeLeases gathers the site's leases. Only the shard that granted a lease may use it.
@@ -163,7 +169,8 @@ func (s *site) verifyLeases(total *meter, result *Result) {
 			continue
 		}
 		if l.grantCount != 1 {
-			s.addViolation(RuleLeaseState, subject{client: l.owner, time: s.load.start}, "%v has %d acknowledged grants; expected 1", l, l.grantCount)
+			s.addViolation(RuleLeaseState, subject{client: l.owner, time: s.load.start},
+				"%v has %d acknowledged grants; expected 1", l, l.grantCount)
 			continue
 		}
 		ended := s.verifyLeaseDuration(l)
@@ -179,9 +186,11 @@ func (s *site) verifyLeases(total *meter, result *Result) {
 // known to have ended, or never.
 func (s *site) verifyLeaseDuration(l *lease) microseconds {
 	ended, witness := l.missingReturned, l.owner
-	var evidence fmt.Stringer = description(func() string { return "a reply did not find it at " + s.formatTime(l.missingReturned) })
+	var evidence fmt.Stringer = description(func() string {
+		return "a reply did not find it at " + s.formatTime(l.missingReturned)
+	})
 	if l.endRevision != 0 {
-		if seen := s.getFacts(l.endRevision).firstSeen; seen.time < ended {
+		if seen := s.getObservedState(l.endRevision).firstSeen; seen.time < ended {
 			ended, witness = seen.time, seen.client
 			evidence = description(func() string {
 				return fmt.Sprintf("revision %d deleted its keys, and %v", l.endRevision, s.describeObservation(seen))
@@ -190,7 +199,8 @@ func (s *site) verifyLeaseDuration(l *lease) microseconds {
 	}
 	if s.isBefore(ended, witness, l.getGuaranteedEnd(), l.owner) {
 		s.addViolation(RuleEarlyLeaseExpiry, subject{client: l.owner, revision: l.endRevision, time: ended},
-			"%v had a renewal acknowledged that was sent at %s, but %v", l, s.formatTime(l.lastAcknowledgedSend), evidence)
+			"%v had a renewal acknowledged that was sent at %s, but %v", l, s.formatTime(l.lastAcknowledgedSend),
+			evidence)
 	}
 	return ended
 }
@@ -203,7 +213,8 @@ func (s *site) verifyLeaseLoss(l *lease, lost microseconds, total *meter) {
 	}
 	total.updateTallies(l.owner, period{lost, lost}, func(t *tally) { t.lostLeaseCount++ })
 	s.addViolation(RuleLostLease, subject{client: l.owner, revision: l.endRevision, time: lost},
-		"%v was lost at %s, although its client was running and reachable; its last acknowledged renewal was sent at %s",
+		"%v was lost at %s, although its client was running and reachable; its last acknowledged renewal was "+
+			"sent at %s",
 		l, s.formatTime(lost), s.formatTime(l.lastAcknowledgedSend))
 }
 
@@ -213,23 +224,24 @@ func (s *site) verifyExpiryDelay(l *lease) float64 {
 	if revision == 0 {
 		return 0
 	}
-	hadKeysUntil, renewed := s.getFacts(revision).currentUntil, l.lastPossibleRenewal
+	hadKeysUntil, renewed := s.getObservedState(revision).currentUntil, l.lastPossibleRenewal
 	// An early attempt of a renewal may have succeeded, although its retry found no lease.
 	if l.missingSent < hadKeysUntil {
 		renewed = max(renewed, l.missingSent)
 	}
-	// A jump restarts every TTL. What the lease was overdue before it still counts.
+	// A revision bump restarts every TTL. What the lease was overdue before it still counts.
 	var overdue microseconds
 	for index, span := range s.spans[1:] {
 		if span.first <= revision {
-			overdue = max(overdue, s.getFacts(s.spans[index].last).currentUntil-s.clockError-renewed-l.ttl)
-			renewed = max(renewed, s.getFacts(span.first).firstSeen.time)
+			overdue = max(overdue, s.getObservedState(s.spans[index].last).currentUntil-s.clockError-renewed-l.ttl)
+			renewed = max(renewed, s.getObservedState(span.first).firstSeen.time)
 		}
 	}
 	delay := max(overdue, hadKeysUntil-s.clockError-renewed-l.ttl).getMilliseconds()
 	if limit := s.Limits.MaxLeaseExpiryDelayMS; limit != nil && delay > *limit {
 		s.addViolation(RuleLeaseExpiry, subject{client: l.owner, revision: revision, time: hadKeysUntil},
-			"%v had keys %.1f ms past its TTL; the limit is %g ms. Its TTL last restarted at %s, and it still had keys at %s",
+			"%v had keys %.1f ms past its TTL; the limit is %g ms. Its TTL last restarted at %s, and it still had "+
+				"keys at %s",
 			l, delay, *limit, s.formatTime(renewed), s.formatTime(hadKeysUntil))
 	}
 	return delay

@@ -32,10 +32,11 @@ func TestLeaseRules(t *testing.T) {
 			s.writers[0].CrashClient(s.alice.id)
 			expireAfter(s, put, scriptTTL-10*millisecond)
 		}},
-		{"early expiry without an observer", []Rule{RuleUnexplainedRevision, RuleReadResult, RuleScanResult}, func(s *script) {
-			grantLeaseKey(s)
-			s.bob.getKey(leaseKey, s.applyDelete(leaseKey, 3).ModRevision)
-		}},
+		{"early expiry without an observer", []Rule{RuleUnexplainedRevision, RuleReadResult, RuleScanResult},
+			func(s *script) {
+				grantLeaseKey(s)
+				s.bob.getKey(leaseKey, s.applyDelete(leaseKey, 3).ModRevision)
+			}},
 		{"renewal acknowledged after the expiry", []Rule{RuleEarlyLeaseExpiry}, func(s *script) {
 			put := grantLeaseKey(s)
 			s.alice.applyFault(FaultPause, scriptTTL)
@@ -46,7 +47,9 @@ func TestLeaseRules(t *testing.T) {
 			s.alice.grantLease(1)
 			s.alice.renewLease(1, 1)
 		}},
-		{"lease of a running client", []Rule{RuleLostLease}, func(s *script) { expireAfter(s, grantLeaseKey(s), scriptTTL) }},
+		{"lease of a running client", []Rule{RuleLostLease}, func(s *script) {
+			expireAfter(s, grantLeaseKey(s), scriptTTL)
+		}},
 		{"lease of a partitioned client", nil, func(s *script) {
 			put := grantLeaseKey(s)
 			s.alice.applyFault(FaultPartition, scriptTTL)
@@ -78,8 +81,12 @@ func TestLeaseRules(t *testing.T) {
 			s.alice.runCall(Invocation{Type: Revoke, Lease: 1}, 0, Reply{Outcome: OutcomeOK, Revision: 2})
 		}},
 		{"expired lease that a slow grant replaces", nil, func(s *script) { renewDuringSlowGrant(s, scriptTTL, 2) }},
-		{"replaced lease that ends before its TTL", []Rule{RuleLeaseState}, func(s *script) { renewDuringSlowGrant(s, scriptTTL*3/5, 2) }},
-		{"confirmed lease that a slow grant replaces", []Rule{RuleLeaseState}, func(s *script) { renewDuringSlowGrant(s, scriptTTL) }},
+		{"replaced lease that ends before its TTL", []Rule{RuleLeaseState}, func(s *script) {
+			renewDuringSlowGrant(s, scriptTTL*3/5, 2)
+		}},
+		{"confirmed lease that a slow grant replaces", []Rule{RuleLeaseState}, func(s *script) {
+			renewDuringSlowGrant(s, scriptTTL)
+		}},
 		{"replaced lease that is renewed after the grant", []Rule{RuleLeaseState}, func(s *script) {
 			renewDuringSlowGrant(s, scriptTTL, 2)
 			s.alice.renewLease(2, 2)
@@ -152,16 +159,19 @@ func TestLockRules(t *testing.T) {
 			s.alice.applyFault(FaultPause, scriptTTL)
 			transferLock(s, first)
 		}},
-		{"takeover from a holder with an unexpired lease", []Rule{RuleLockHolder, RuleFencingToken, RuleEarlyLeaseExpiry}, func(s *script) {
-			first := acquireLock(s)
-			s.alice.applyFault(FaultPause, second)
-			transferLock(s, first)
-		}},
+		{"takeover from a holder with an unexpired lease",
+			[]Rule{RuleLockHolder, RuleFencingToken, RuleEarlyLeaseExpiry}, func(s *script) {
+				first := acquireLock(s)
+				s.alice.applyFault(FaultPause, second)
+				transferLock(s, first)
+			}},
 		{"token that decreases", []Rule{RuleFencingToken, RuleWriteOrder, RuleLockHolder}, func(s *script) {
 			s.alice.grantLease(1)
 			s.alice.putWithLease(Lock, testLock, 1, 4)
-			s.alice.runCall(Invocation{Type: Lock, Keys: []Key{testLock}, Lease: 1}, 0, Reply{Outcome: OutcomeOK, Revision: 2})
-			s.alice.runCall(Invocation{Type: Unlock, Keys: []Key{testLock}, Revision: 2}, 0, Reply{Outcome: OutcomeOK, Revision: 3})
+			s.alice.runCall(Invocation{Type: Lock, Keys: []Key{testLock}, Lease: 1}, 0,
+				Reply{Outcome: OutcomeOK, Revision: 2})
+			s.alice.runCall(Invocation{Type: Unlock, Keys: []Key{testLock}, Revision: 2}, 0,
+				Reply{Outcome: OutcomeOK, Revision: 3})
 		}},
 		{"token of another client", []Rule{RuleFencingToken}, func(s *script) {
 			acquireLock(s)
@@ -169,11 +179,13 @@ func TestLockRules(t *testing.T) {
 		}},
 		{"conflict on a free lock", []Rule{RuleLockHolder}, func(s *script) {
 			s.alice.grantLease(1)
-			s.alice.runCall(Invocation{Type: Lock, Keys: []Key{testLock}, Lease: 1}, 0, Reply{Outcome: OutcomeConflict, Revision: 1})
+			s.alice.runCall(Invocation{Type: Lock, Keys: []Key{testLock}, Lease: 1}, 0,
+				Reply{Outcome: OutcomeConflict, Revision: 1})
 		}},
 		{"release with another token", []Rule{RuleLockHolder}, func(s *script) {
 			acquireLock(s)
-			s.carol.runCall(Invocation{Type: Unlock, Keys: []Key{testLock}, Revision: 9}, 0, Reply{Outcome: OutcomeOK, Revision: 3})
+			s.carol.runCall(Invocation{Type: Unlock, Keys: []Key{testLock}, Revision: 9}, 0,
+				Reply{Outcome: OutcomeOK, Revision: 3})
 			s.applyDelete(testLock, 3)
 		}},
 		{"lock and release of unknown outcome", nil, func(s *script) {

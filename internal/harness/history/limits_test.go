@@ -39,10 +39,13 @@ func TestLatencyLimits(t *testing.T) {
 	}
 	runLimitCases(t, []scriptCase{
 		{"write at the limit", nil, func(s *script) { s.alice.putSlowly(keyA, 2, 100*millisecond) }},
-		{"write over the limit", []Rule{RuleWriteLatency}, func(s *script) { s.alice.putSlowly(keyA, 2, 100*millisecond+1) }},
+		{"write over the limit", []Rule{RuleWriteLatency}, func(s *script) {
+			s.alice.putSlowly(keyA, 2, 100*millisecond+1)
+		}},
 		{"write sent late", []Rule{RuleWriteLatency}, func(s *script) {
 			s.now = second
-			s.alice.runCall(Invocation{Type: Delete, Keys: []Key{keyA}, Scheduled: getTestTime(0)}, 0, Reply{Outcome: OutcomeOK, Revision: 1})
+			s.alice.runCall(Invocation{Type: Delete, Keys: []Key{keyA}, Scheduled: getTestTime(0)}, 0,
+				Reply{Outcome: OutcomeOK, Revision: 1})
 		}},
 		{"write that never returns", []Rule{RuleWriteLatency}, func(s *script) { s.alice.invokeCall(putA) }},
 		{"write outstanding at a stop", []Rule{RuleWriteLatency}, func(s *script) {
@@ -96,7 +99,9 @@ func TestLatencyLimits(t *testing.T) {
 			s.addFaultWindow("mirror", 0, 0)
 			putMany(s, 100)
 		}},
-		{"slow read", []Rule{RuleReadLatency}, func(s *script) { s.alice.runCall(getA, second, Reply{Outcome: OutcomeOK, Revision: 1}) }},
+		{"slow read", []Rule{RuleReadLatency}, func(s *script) {
+			s.alice.runCall(getA, second, Reply{Outcome: OutcomeOK, Revision: 1})
+		}},
 		{"slow initial read", nil, func(s *script) {
 			s.alice.runCall(Invocation{Type: Page, Scope: dataPrefix}, second, Reply{Outcome: OutcomeOK, Revision: 1})
 		}},
@@ -104,10 +109,30 @@ func TestLatencyLimits(t *testing.T) {
 			s.addFaultWindow("mirror", 0, second)
 			s.alice.runCall(getA, 0, Reply{Outcome: OutcomeRejected})
 		}},
-		{"step over its timeout", []Rule{RuleStepTimeout}, func(s *script) { s.addStep("seed", 0, 2*second).Timeout = time.Second }},
-		{"violation from the harness", []Rule{"leader_changes"}, func(s *script) { s.manifest.Violations = []Violation{{Rule: "leader_changes"}} }},
-		{"step that failed", []Rule{RuleStepTimeout}, func(s *script) { s.addStep("seed", 0, second).Error = "refused" }},
+		{"failed write in a fault window within the count", nil, func(s *script) { failWrite(s, 1, true, 0) }},
+		{"failed write over the count", []Rule{RuleFailedWrite}, func(s *script) { failWrite(s, 0, true, 0) }},
+		{"slowly failed write within the count", []Rule{RuleFaultLatency},
+			func(s *script) { failWrite(s, 1, true, 60*second) }},
+		{"failed write without a fault within the count", []Rule{RuleWriteLatency},
+			func(s *script) { failWrite(s, 1, false, 0) }},
+		{"step over its timeout", []Rule{RuleStepTimeout}, func(s *script) {
+			s.addStep("seed", 0, 2*second).Timeout = time.Second
+		}},
+		{"violation from the harness", []Rule{"leader_changes"}, func(s *script) {
+			s.manifest.Violations = []Violation{{Rule: "leader_changes"}}
+		}},
+		{"step that failed", []Rule{RuleStepTimeout}, func(s *script) {
+			s.addStep("seed", 0, second).Error = "refused"
+		}},
 	})
+}
+
+func failWrite(s *script, maxFailedCount int, hasFault bool, latency microseconds) {
+	s.manifest.Limits.MaxFailedWriteCount = &maxFailedCount
+	if hasFault {
+		s.addFaultWindow("mirror", 0, second)
+	}
+	s.alice.runCall(Invocation{Type: Delete, Keys: []Key{keyA}}, latency, Reply{Outcome: OutcomeRejected})
 }
 
 func putSlowlyOnSecondSite(s *script, faultTarget string) {
@@ -154,7 +179,8 @@ func TestWatchLimits(t *testing.T) {
 		{"stale monotonic read", []Rule{RuleStaleness}, func(s *script) {
 			s.alice.putKey(keyA, 2)
 			s.now += second
-			s.carol.runCall(Invocation{Type: Get, Scope: Scope{ScopeKey, keyA}, Monotonic: true}, 0, Reply{Outcome: OutcomeOK, Revision: 1})
+			s.carol.runCall(Invocation{Type: Get, Scope: Scope{ScopeKey, keyA}, Monotonic: true}, 0,
+				Reply{Outcome: OutcomeOK, Revision: 1})
 		}},
 		{"compacted watch", []Rule{RuleCompactedWatch}, func(s *script) { compactWatch(s, false) }},
 		{"compacted watch within the limit", nil, func(s *script) {
@@ -220,7 +246,8 @@ func TestReportFigures(t *testing.T) {
 		t.Fatalf("the result does not survive JSON: %v", err)
 	}
 	for _, name := range []string{
-		"invariants_passed", "limits_passed", "violations", "max_write_latency_ms", "p99_write_latency_ms", "max_fault_latency_ms",
+		"invariants_passed", "limits_passed", "violations", "max_write_latency_ms", "p99_write_latency_ms",
+		"max_fault_latency_ms",
 		"max_read_latency_ms", "failed_read_count", "lost_lease_count", "compacted_watch_count", "promote_write_gap_ms",
 		"achieved_writes_per_s", "migration_duration_s", "steps",
 	} {
@@ -237,6 +264,7 @@ func TestRollbackWriteGap(t *testing.T) {
 	s.carol.putSlowly(keyB, s.head+1, 300*millisecond)
 	s.carol.putSlowly(keyB, s.head+1, 449*millisecond)
 	if result := s.requireRules(); result.RollbackWriteGapMS != 450 || result.PromoteWriteGapMS != 0 {
-		t.Errorf("the rollback gap is %v ms and the promote gap %v ms; expected 450 and 0", result.RollbackWriteGapMS, result.PromoteWriteGapMS)
+		t.Errorf("the rollback gap is %v ms and the promote gap %v ms; expected 450 and 0", result.RollbackWriteGapMS,
+			result.PromoteWriteGapMS)
 	}
 }

@@ -49,7 +49,8 @@ func (s *site) verifyLocks() {
 	for _, next := range holdings {
 		previous := longest[next.keys[0]]
 		if previous != nil && s.isBefore(next.returned, next.client, previous.end, previous.client) {
-			s.addViolation(RuleLockHolder, next.getSubject(next.revision), "%v succeeded while %v held the lock, with an unexpired lease, until %s",
+			s.addViolation(RuleLockHolder, next.getSubject(next.revision),
+				"%v succeeded while %v held the lock, with an unexpired lease, until %s",
 				s.describeWrite(next.write), s.describeWrite(previous.write), s.formatTime(previous.end))
 		}
 		if previous == nil || next.end > previous.end {
@@ -74,11 +75,14 @@ func (s *site) verifyTokens(holdings map[revisionKey]*holding) {
 		held, previous := holdings[next.token], highest[lock]
 		switch {
 		case held == nil || held.client != next.client:
-			s.addViolation(RuleFencingToken, about, "%v presented token %d, which is not the revision of one of its acquisitions", next.client, token)
+			s.addViolation(RuleFencingToken, about,
+				"%v presented token %d, which is not the revision of one of its acquisitions", next.client, token)
 		case token > previous.token.revision:
 			highest[lock] = next
-		case token < previous.token.revision && next.time < held.end && s.isBefore(previous.time, previous.client, next.time, next.client):
-			s.addViolation(RuleFencingToken, about, "%v presented token %d with an unexpired lease, after %v had presented token %d at %s",
+		case token < previous.token.revision && next.time < held.end &&
+			s.isBefore(previous.time, previous.client, next.time, next.client):
+			s.addViolation(RuleFencingToken, about,
+				"%v presented token %d with an unexpired lease, after %v had presented token %d at %s",
 				next.client, token, previous.client, previous.token.revision, s.formatTime(previous.time))
 		}
 	}

@@ -93,6 +93,8 @@ type Limits struct {
 	MaxFaultLatencyMS      *float64 `json:"max_fault_latency_ms,omitempty" yaml:"max_fault_latency_ms"`
 	MaxLeaseExpiryDelayMS  *float64 `json:"max_lease_expiry_delay_ms,omitempty" yaml:"max_lease_expiry_delay_ms"`
 	MaxCompactedWatchCount *int     `json:"max_compacted_watch_count,omitempty" yaml:"max_compacted_watch_count"`
+	// With MaxFailedWriteCount, a write that fails in a fault window counts as a wait until its failure, not for ever.
+	MaxFailedWriteCount *int `json:"max_failed_write_count,omitempty" yaml:"max_failed_write_count"`
 }
 
 // Save writes m into the history in directory.
@@ -105,7 +107,8 @@ func (m *Manifest) Save(directory string) error {
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(directory, manifestFileName), appendChecksum(bytes.TrimSuffix(data, []byte("\n}"))), 0o600)
+	return os.WriteFile(filepath.Join(directory, manifestFileName),
+		appendChecksum(bytes.TrimSuffix(data, []byte("\n}"))), 0o600)
 }
 
 // checksumPrefix begins the last field of a manifest, which is the CRC-32C of the bytes before checksumPrefix.
@@ -139,7 +142,8 @@ func loadManifest(directory string) (*Manifest, error) {
 // maxLoadDuration bounds the memory of the per-second timeline.
 const maxLoadDuration = 30 * 24 * time.Hour
 
-// maxReservedRevision keeps the sum of the ranges' lengths far from overflow. It exceeds a jump of a v2 target.
+// maxReservedRevision keeps the sum of the ranges' lengths far from overflow. It exceeds a revision bump of a v2
+// target.
 const maxReservedRevision = 1 << 53
 
 func (m *Manifest) validate() error {
@@ -155,7 +159,8 @@ func (m *Manifest) validate() error {
 	case m.ClockError < 0:
 		return fmt.Errorf("clock_error_ns is negative: %d", m.ClockError)
 	case m.LoadEnd.Before(m.LoadStart) || m.LoadEnd.Sub(m.LoadStart) > maxLoadDuration:
-		return fmt.Errorf("load_end is %v after load_start; expected 0 to %v", m.LoadEnd.Sub(m.LoadStart), maxLoadDuration)
+		return fmt.Errorf("load_end is %v after load_start; expected 0 to %v", m.LoadEnd.Sub(m.LoadStart),
+			maxLoadDuration)
 	}
 	for _, site := range m.Sites {
 		for _, bounds := range site.ReservedRevisions {

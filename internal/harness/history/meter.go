@@ -55,7 +55,9 @@ func (r *run) findSteps(during period) (first, end int) {
 
 func (r *run) overlapsAction(during period, actions ...string) bool {
 	first, end := r.findSteps(during)
-	return slices.ContainsFunc(r.Steps[first:end], func(step Step) bool { return slices.Contains(actions, step.Action) })
+	return slices.ContainsFunc(r.Steps[first:end], func(step Step) bool {
+		return slices.Contains(actions, step.Action)
+	})
 }
 
 // updateTallies calls update for c's group and for each step that overlaps during.
@@ -81,7 +83,8 @@ func (m *meter) measureOperation(op *operation, c *client) {
 		return
 	}
 	outcome := op.reply.Outcome
-	isAnswered := outcome == OutcomeOK || kind == metricWrite && (outcome == OutcomeConflict || outcome == OutcomeLeaseNotFound)
+	isAnswered := outcome == OutcomeOK ||
+		kind == metricWrite && (outcome == OutcomeConflict || outcome == OutcomeLeaseNotFound)
 	if isAnswered && kind == metricWrite {
 		m.countAcknowledgement(c.site, op.returned)
 	}
@@ -99,13 +102,18 @@ func (m *meter) measureOperation(op *operation, c *client) {
 	default:
 		m.updateTallies(c, during, func(t *tally) { t.failedCounts[kind]++ })
 		if kind == metricRead {
-			m.addViolation(RuleFailedRead, getReadSubject(op, c, op.call.Scope.Key), "%v failed", m.describeOperation(op, c))
+			m.addViolation(RuleFailedRead, getReadSubject(op, c, op.call.Scope.Key), "%v failed",
+				m.describeOperation(op, c))
 		}
-		m.addLatency(kind, op, c, during, never)
+		latency := never
+		if kind == metricWrite && m.Limits.MaxFailedWriteCount != nil && c.site.faultWindows.overlaps(during) {
+			latency = op.returned - op.scheduled
+		}
+		m.addLatency(kind, op, c, during, latency)
 	}
 	if isAnswered && kind == metricRead && c.site.hasRevision(op.reply.Revision) {
 		// The read lacks every write after its revision.
-		stale := period{c.site.getFacts(op.reply.Revision+1).firstAcknowledged + m.clockError, op.invoked}
+		stale := period{c.site.getObservedState(op.reply.Revision+1).firstAcknowledged + m.clockError, op.invoked}
 		if stale.start < stale.end && !c.isExcluded(stale) {
 			m.addStaleness(c, stale, op.reply.Revision+1, m.describeOperation(op, c))
 		}
@@ -121,7 +129,8 @@ func (m *meter) countAcknowledgement(at *site, now microseconds) {
 
 func (m *meter) addLatency(kind metric, op *operation, c *client, during period, latency microseconds) {
 	inFault, latencyMS := c.site.faultWindows.overlaps(during), latency.getMilliseconds()
-	isOverP99Limit := kind == metricWrite && m.Limits.P99WriteLatencyMS != nil && latencyMS > *m.Limits.P99WriteLatencyMS
+	isOverP99Limit := kind == metricWrite && m.Limits.P99WriteLatencyMS != nil &&
+		latencyMS > *m.Limits.P99WriteLatencyMS
 	m.updateTallies(c, during, func(t *tally) {
 		t.counts[kind]++
 		if inFault {
@@ -138,8 +147,12 @@ func (m *meter) addLatency(kind metric, op *operation, c *client, during period,
 		about := subject{client: c, keys: op.call.Keys, revision: op.reply.Revision, time: op.scheduled}
 		m.reportExcess(rule, about, kind, latencyMS, limit, m.describeOperation(op, c))
 	}
-	if kind == metricWrite && (len(m.slowestWrites) < slowWriteCount || latencyMS > m.slowestWrites[slowWriteCount-1].LatencyMS) {
-		slow := SlowWrite{LatencyMS: latencyMS, OffsetS: m.getOffset(op.scheduled), Step: -1, InFaultWindow: inFault, Operation: m.describeOperation(op, c)()}
+	if kind == metricWrite &&
+		(len(m.slowestWrites) < slowWriteCount || latencyMS > m.slowestWrites[slowWriteCount-1].LatencyMS) {
+		slow := SlowWrite{
+			LatencyMS: latencyMS, OffsetS: m.getOffset(op.scheduled), Step: -1, InFaultWindow: inFault,
+			Operation: m.describeOperation(op, c)(),
+		}
 		if first, end := m.findSteps(during); first < end {
 			slow.Step, slow.Action = first, m.Steps[first].Action
 		}
@@ -168,7 +181,8 @@ func (m *meter) getLimit(kind metric, during period, inFault bool) (Rule, float6
 }
 
 func (m *meter) reportExcess(rule Rule, about subject, kind metric, valueMS, limitMS float64, what fmt.Stringer) {
-	m.addViolation(rule, about, "%s is %s, and the limit is %g ms: %v", metricNames[kind], formatMilliseconds(valueMS), limitMS, what)
+	m.addViolation(rule, about, "%s is %s, and the limit is %g ms: %v", metricNames[kind], formatMilliseconds(valueMS),
+		limitMS, what)
 }
 
 // measureDelivery measures eventCount events of one revision.
@@ -181,7 +195,7 @@ func (m *meter) measureDelivery(w *watch, revision kv.Revision, eventCount int, 
 // It reports false if the measurement is excluded, or the revision has no acknowledgement.
 func (m *meter) measureWatchStaleness(w *watch, revision kv.Revision, until microseconds) bool {
 	c := w.client
-	writer := c.site.getFacts(revision).writer
+	writer := c.site.getObservedState(revision).writer
 	// A write acknowledged before the watch opened overlaps its initial read.
 	if writer == nil || c.group == nil || w.isSlowConsumer || writer.returned < max(w.opened, m.load.start) {
 		return false
@@ -210,7 +224,8 @@ func (m *meter) addStaleness(c *client, stale period, revision kv.Revision, what
 		}
 	})
 	if rule, limit := m.getLimit(metricStaleness, stale, inFault); staleness.getMilliseconds() > limit {
-		m.reportExcess(rule, subject{client: c, revision: revision, time: stale.start}, metricStaleness, staleness.getMilliseconds(), limit, what)
+		m.reportExcess(rule, subject{client: c, revision: revision, time: stale.start}, metricStaleness,
+			staleness.getMilliseconds(), limit, what)
 	}
 }
 

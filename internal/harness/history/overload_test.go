@@ -6,7 +6,8 @@ import (
 )
 
 func (s *script) addOverload(group string, start, end microseconds) {
-	s.manifest.Events = append(s.manifest.Events, Event{Action: "burst", Target: group, Start: getTestTime(start), End: getTestTime(end), IsOverload: true})
+	s.manifest.Events = append(s.manifest.Events,
+		Event{Action: "burst", Target: group, Start: getTestTime(start), End: getTestTime(end), IsOverload: true})
 }
 
 func TestOverloadExcludesOnlyTheLatencyAndFailedReadsOfItsGroup(t *testing.T) {
@@ -27,8 +28,12 @@ func TestOverloadExcludesOnlyTheLatencyAndFailedReadsOfItsGroup(t *testing.T) {
 			s.alice.putSlowly(keyA, 2, second)
 		}},
 		{"write of another group", []Rule{RuleWriteLatency}, func(s *script) { s.carol.putSlowly(keyA, 2, second) }},
-		{"failed read of another group", []Rule{RuleFailedRead, RuleReadLatency}, func(s *script) { s.carol.runCall(getA, 0, Reply{Outcome: OutcomeRejected}) }},
-		{"write of the group at another site", []Rule{RuleWriteLatency}, func(s *script) { putSlowlyOnSecondSite(s, "old_leader") }},
+		{"failed read of another group", []Rule{RuleFailedRead, RuleReadLatency}, func(s *script) {
+			s.carol.runCall(getA, 0, Reply{Outcome: OutcomeRejected})
+		}},
+		{"write of the group at another site", []Rule{RuleWriteLatency}, func(s *script) {
+			putSlowlyOnSecondSite(s, "old_leader")
+		}},
 		{"late watch event", []Rule{RuleStaleness}, func(s *script) {
 			id := s.writers[0].OpenWatch(s.bob.id, dataPrefix, 1, false)
 			event := s.alice.putKey(keyA, 2)
@@ -61,11 +66,13 @@ func TestCompletionsCountAtTheirResponses(t *testing.T) {
 	s.carol.putKey(keyA, 3)
 	s.carol.putSlowly(keyA, 4, 3*second)
 	result := s.requireRules()
-	if expected := []Overload{{DurationS: 6, CompletedPerS: [3]float64{0.5, 0, 1}}}; !slices.Equal(result.Overloads, expected) {
+	if expected := []Overload{{DurationS: 6, CompletedPerS: [3]float64{0.5, 0, 1}}}; !slices.Equal(result.Overloads,
+		expected) {
 		t.Errorf("overloads = %v, expected %v", result.Overloads, expected)
 	}
 	for offset, expected := range map[int][2]int64{0: {0, 1}, 4: {2, 0}, 7: {1, 0}} {
-		if actual := result.Timeline[offset]; [2]int64{actual.CompletedWriteCount, actual.CompletedReadCount} != expected {
+		if actual := result.Timeline[offset]; [2]int64{actual.CompletedWriteCount,
+			actual.CompletedReadCount} != expected {
 			t.Errorf("second %d is %+v, expected %v completed writes and reads", offset, actual, expected)
 		}
 	}

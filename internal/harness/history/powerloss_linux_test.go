@@ -24,7 +24,8 @@ func TestPowerLossDropsOnlyTheLastBlocks(t *testing.T) {
 		info, err := os.Stat(getShardPath(files.CutPower(files.GetPoint(), crashfs.Loss{}).GetPath(""), 0))
 		testsupport.RequireNoError(t, err)
 		if expected := int64(2 * blocksPerSync * blockBytes); info.Size() < expected {
-			t.Fatal(crashfs.DescribeLoss(files.GetPoint(), crashfs.Loss{}), "size =", info.Size(), "expected at least", expected)
+			t.Fatal(crashfs.DescribeLoss(files.GetPoint(), crashfs.Loss{}), "size =", info.Size(), "expected at least",
+				expected)
 		}
 	})
 }

@@ -14,7 +14,9 @@ import (
 var errTruncated = errors.New("the file ends before its last record; its writer was not closed")
 
 // readShard passes each record of a shard's file to visit, and returns the record count.
-func readShard(ctx context.Context, directory string, shard int, manifest *Manifest, visit func(*record)) (int64, error) {
+func readShard(
+	ctx context.Context, directory string, shard int, manifest *Manifest, visit func(*record),
+) (int64, error) {
 	path := getShardPath(directory, shard)
 	file, err := os.Open(path)
 	if err != nil {
@@ -62,7 +64,8 @@ func (d *decoder) readFile(ctx context.Context, file *io.LimitedReader) error {
 		if version == firstFormatVersion {
 			checksum = 0
 		}
-		if checksum = crc32.Update(checksum, checksumTable, block); checksum != binary.LittleEndian.Uint32(header[4:]) {
+		checksum = crc32.Update(checksum, checksumTable, block)
+		if checksum != binary.LittleEndian.Uint32(header[4:]) {
 			return fmt.Errorf("checksum mismatch in the block after record %d", d.recordCount)
 		}
 		if err := d.decodeBlock(block); err != nil {

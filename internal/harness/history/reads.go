@@ -14,9 +14,9 @@ func (s *shard) verifyRead(op *operation, c *client) {
 	}
 	if op.call.Revision > 0 {
 		revision = op.call.Revision
-	} else if revision < op.floor.revision {
+	} else if revision < op.minRevision.revision {
 		s.addViolation(RuleRevisionRegression, getReadSubject(op, c, op.call.Scope.Key), "%v was sent after %v",
-			s.describeOperation(op, c), s.describeObservation(op.floor))
+			s.describeOperation(op, c), s.describeObservation(op.minRevision))
 	} else if seen, found := at.findEarlierObservation(revision+1, op.invoked, c); found && op.isLinearizable() {
 		s.addViolation(RuleStaleRead, getReadSubject(op, c, op.call.Scope.Key), "linearizable %v was sent after %v",
 			s.describeOperation(op, c), s.describeObservation(seen))
@@ -48,7 +48,8 @@ func (s *shard) verifyReadItems(op *operation, c *client, revision kv.Revision, 
 			candidates = candidates[1:]
 		}
 		if len(candidates) == 0 {
-			s.addViolation(RuleReadResult, getReadSubject(op, c, item.Key), "%v returned %v, which is not next in its range at revision %d",
+			s.addViolation(RuleReadResult, getReadSubject(op, c, item.Key),
+				"%v returned %v, which is not next in its range at revision %d",
 				s.describeOperation(op, c), s.describeItem(item), revision)
 			return
 		}
@@ -56,7 +57,8 @@ func (s *shard) verifyReadItems(op *operation, c *client, revision kv.Revision, 
 		candidates = candidates[1:]
 		if _, matches := history.matchItem(item, revision); !matches || history.key != item.Key || item.Version == 0 {
 			s.addViolation(RuleReadResult, getReadSubject(op, c, history.key), "%v returned %v, but revision %d has %v",
-				s.describeOperation(op, c), s.describeItem(item), revision, s.describeItem(history.getItem(history.key, revision)))
+				s.describeOperation(op, c), s.describeItem(item), revision,
+				s.describeItem(history.getItem(history.key, revision)))
 			return
 		}
 	}
@@ -71,10 +73,11 @@ func (s *shard) verifyReadItems(op *operation, c *client, revision kv.Revision, 
 			s.describeOperation(op, c), len(items), call.Limit)
 	case len(candidates) > 0 && (!isAtLimit || !op.reply.More):
 		missing := candidates[0]
-		s.addViolation(RuleReadResult, getReadSubject(op, c, missing.key), "%v ended after %d keys, but revision %d also has %v",
+		s.addViolation(RuleReadResult, getReadSubject(op, c, missing.key),
+			"%v ended after %d keys, but revision %d also has %v",
 			s.describeOperation(op, c), len(items), revision, s.describeItem(missing.getItem(missing.key, revision)))
 	case len(candidates) == 0 && op.reply.More && (!isAtLimit || c.site.isResolvedThrough(revision)):
-		s.addViolation(RuleReadResult, getReadSubject(op, c, call.Scope.Key), "%v reports more keys after %d, but revision %d has none",
-			s.describeOperation(op, c), len(items), revision)
+		s.addViolation(RuleReadResult, getReadSubject(op, c, call.Scope.Key),
+			"%v reports more keys after %d, but revision %d has none", s.describeOperation(op, c), len(items), revision)
 	}
 }

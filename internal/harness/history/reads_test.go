@@ -31,10 +31,15 @@ func TestReadRules(t *testing.T) {
 		}},
 		{"page at an earlier revision", nil, func(s *script) {
 			a, b, _ := putAll(s)
-			s.alice.runCall(Invocation{Type: Page, Scope: Scope{ScopeKeyspace, keyA}, Revision: 3, From: a.Key, HasFrom: true, ExcludeFrom: true},
+			s.alice.runCall(Invocation{
+				Type: Page, Scope: Scope{ScopeKeyspace, keyA}, Revision: 3, From: a.Key, HasFrom: true,
+				ExcludeFrom: true,
+			},
 				0, Reply{Outcome: OutcomeOK, Revision: 4, Items: []Item{b}})
 		}},
-		{"missing key", []Rule{RuleReadResult}, func(s *script) { s.bob.getKey(keyA, s.alice.putKey(keyA, 2).ModRevision) }},
+		{"missing key", []Rule{RuleReadResult}, func(s *script) {
+			s.bob.getKey(keyA, s.alice.putKey(keyA, 2).ModRevision)
+		}},
 		{"overwritten value", []Rule{RuleReadResult}, func(s *script) {
 			old := s.alice.putKey(keyA, 2)
 			s.bob.getKey(keyA, s.alice.putKey(keyA, 3).ModRevision, old)
@@ -70,7 +75,9 @@ func TestReadRules(t *testing.T) {
 			a, b, _ := putAll(s)
 			s.bob.readPrefix(2, false, a, b)
 		}},
-		{"range with a false More", []Rule{RuleReadResult}, func(s *script) { s.bob.readPrefix(1, true, s.alice.putKey(keyA, 2)) }},
+		{"range with a false More", []Rule{RuleReadResult}, func(s *script) {
+			s.bob.readPrefix(1, true, s.alice.putKey(keyA, 2))
+		}},
 		{"unseen revision leaves other keys strict", []Rule{RuleReadResult}, func(s *script) {
 			s.alice.putKey(keyA, 2)
 			s.bob.invokeCall(Invocation{Type: Delete, Keys: []Key{keyB}})
@@ -144,7 +151,9 @@ func TestWatchRules(t *testing.T) {
 			s.alice.putKey(keyA, 2)
 			s.writers[0].EndWatch(s.writers[0].OpenWatch(s.bob.id, dataPrefix, 1, false), WatchDrained, 1)
 		}},
-		{"event from the initial read", []Rule{RuleEventOrder}, func(s *script) { s.bob.watchScope(dataPrefix, 2, []Item{s.alice.putKey(keyA, 2)}) }},
+		{"event from the initial read", []Rule{RuleEventOrder}, func(s *script) {
+			s.bob.watchScope(dataPrefix, 2, []Item{s.alice.putKey(keyA, 2)})
+		}},
 		{"event outside the scope", []Rule{RuleEventContent}, func(s *script) {
 			s.bob.watchScope(Scope{ScopeKey, keyB}, 1, []Item{s.alice.putKey(keyA, 2)})
 		}},
@@ -156,7 +165,9 @@ func TestWatchRules(t *testing.T) {
 		{"error other than compacted", []Rule{RuleWatchEnd}, func(s *script) {
 			s.writers[0].EndWatch(s.writers[0].OpenWatch(s.bob.id, dataPrefix, 1, false), WatchFailed, 0)
 		}},
-		{"never drained", []Rule{RuleWatchEnd}, func(s *script) { s.writers[0].OpenWatch(s.bob.id, dataPrefix, 1, false) }},
+		{"never drained", []Rule{RuleWatchEnd}, func(s *script) {
+			s.writers[0].OpenWatch(s.bob.id, dataPrefix, 1, false)
+		}},
 		{"client crashed", nil, func(s *script) {
 			s.writers[0].OpenWatch(s.bob.id, dataPrefix, 1, false)
 			s.writers[0].CrashClient(s.bob.id)

@@ -1,26 +1,3 @@
-// Package history records what clients sent and received, and checks the record
-// against promises P1 to P7 and a scenario's limits. It shares no code with the store.
-//
-// A history is a directory with one Manifest and one record file per Writer. Each
-// generator process has a Writer, and so has the harness, for its scans.
-//
-// The generator must follow these rules:
-//
-//  1. Record every request of every client, preload and renewals included: call
-//     Writer.Invoke before the client library gets it, and Writer.Return after the
-//     library returns. Retries inside the library are not recorded; a request that the
-//     generator itself repeats is a new Invoke. Compactions are not recorded.
-//  2. Put the OperationID that Invoke returned in each value of that write. Verify each
-//     received value against its ID, and record CorruptValue if the bytes differ.
-//  3. Run one observer per site: an ordinary client without a group, never crashed or
-//     paused, with a ScopeKeyspace watch on every keyspace. It needs no initial read.
-//     Open it before the first lease is granted, reopen it after a compacted error,
-//     and end it with WatchDrained at the revision of the final scans. It is what shows
-//     lease expiries and writes of unknown outcome; without it the check is still sound,
-//     but weaker (see Result.UnresolvedRevisionCount).
-//  4. At the end: stop the arrivals, wait up to DrainTimeout for outstanding requests,
-//     read the current revision, drain the watches to it and scan the clusters. Keep
-//     renewing leases until StopClient.
 package history
 
 import (

@@ -15,11 +15,11 @@ func (s *site) replayRevisions() {
 		if index > 0 {
 			unclaimed.explainGap(s.spans[index-1], span)
 		}
-		if index == 0 || unclaimed.isJumpEnd(span) {
+		if index == 0 || unclaimed.isBumpEnd(span) {
 			span.first++
 		}
 		for revision := span.first; revision <= span.last; revision++ {
-			if w := s.getFacts(revision).writer; w != nil {
+			if w := s.getObservedState(revision).writer; w != nil {
 				s.applyWrite(w, revision)
 			} else {
 				unclaimed.explainRevision(revision)
@@ -43,8 +43,8 @@ func (s *site) applyWrite(w *write, revision kv.Revision) {
 	s.verifyWriteOrder(w, revision)
 	s.verifyCondition(w, revision-1, true)
 	if l := s.leases[w.lease]; l != nil && l.endRevision != 0 && w.kind != Unlock && w.kind != Delete {
-		s.addViolation(RuleLeaseState, w.getSubject(revision), "%v attached a key to lease %x, which had ended at revision %d",
-			s.describeWrite(w), w.lease, l.endRevision)
+		s.addViolation(RuleLeaseState, w.getSubject(revision),
+			"%v attached a key to lease %x, which had ended at revision %d", s.describeWrite(w), w.lease, l.endRevision)
 	}
 	for _, key := range w.keys {
 		if w.kind == Delete || w.kind == Unlock {
@@ -60,7 +60,8 @@ func (s *site) verifyIneffectiveWrite(w *write) {
 		s.verifyWriteOrder(w, w.revision+1)
 		s.verifyCondition(w, w.revision, false)
 	} else if l := s.leases[w.lease]; l != nil && kv.Revision(l.hadKeysAt.Load()) >= w.revision {
-		s.addViolation(RuleLeaseState, w.getSubject(w.revision), "lease %x still had keys after %v", w.lease, s.describeWrite(w))
+		s.addViolation(RuleLeaseState, w.getSubject(w.revision), "lease %x still had keys after %v", w.lease,
+			s.describeWrite(w))
 	}
 }
 
@@ -86,7 +87,8 @@ func (s *site) verifyCondition(w *write, state kv.Revision, hadEffect bool) {
 	}
 	if w.kind == Put {
 		if !hadEffect {
-			s.addViolation(RuleWriteResult, w.getSubject(state), "%v has no comparison that can fail", s.describeWrite(w))
+			s.addViolation(RuleWriteResult, w.getSubject(state), "%v has no comparison that can fail",
+				s.describeWrite(w))
 		}
 		return
 	}
@@ -106,7 +108,8 @@ func (s *site) verifyCondition(w *write, state kv.Revision, hadEffect bool) {
 		holds = exists && item.CreateRevision == w.compared
 	}
 	if holds != hadEffect {
-		s.addViolation(rule, w.getSubject(state), "%v compared with revision %d, and its comparison must be %t: revision %d has %v",
+		s.addViolation(rule, w.getSubject(state),
+			"%v compared with revision %d, and its comparison must be %t: revision %d has %v",
 			s.describeWrite(w), w.compared, holds, state, s.describeItem(item))
 	}
 }

@@ -107,7 +107,8 @@ type Second struct {
 	ReadCount         int64   `json:"read_count"`
 	P99ReadLatencyMS  float64 `json:"p99_read_latency_ms"`
 	MaxReadLatencyMS  float64 `json:"max_read_latency_ms"`
-	// CompletedWriteCount and CompletedReadCount count the requests answered in this second instead, with no exclusions.
+	// CompletedWriteCount and CompletedReadCount count the requests answered in this second instead, with no
+	// exclusions.
 	CompletedWriteCount int64 `json:"completed_write_count"`
 	CompletedReadCount  int64 `json:"completed_read_count"`
 }

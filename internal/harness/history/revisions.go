@@ -15,9 +15,9 @@ type observation struct {
 	operation OperationID
 }
 
-// revisionFacts places one revision in real time. Every time in it is final once
+// observedRevision places one revision in real time. Every time in it is final once
 // propagateTimes has run.
-type revisionFacts struct {
+type observedRevision struct {
 	// writer is the acknowledged write that claims the revision, if any.
 	writer *write
 	// firstSeen is the earliest observation of this revision or a later one.
@@ -28,7 +28,7 @@ type revisionFacts struct {
 	currentUntil microseconds
 }
 
-// revisionLocks guard revisionFacts in the second pass, by revision modulo their number.
+// revisionLocks guard observedRevision in the second pass, by revision modulo their number.
 type revisionLocks [256]struct {
 	sync.Mutex
 	_ [56]byte // one cache line each
@@ -39,8 +39,8 @@ func (s *site) hasRevision(revision kv.Revision) bool {
 	return found
 }
 
-// getFacts accepts the revisions from s.start to s.head+1.
-func (s *site) getFacts(revision kv.Revision) *revisionFacts {
+// getObservedState accepts the revisions from s.start to s.head+1.
+func (s *site) getObservedState(revision kv.Revision) *observedRevision {
 	index, _ := s.findRevisionIndex(revision)
 	return &s.revisions[index]
 }
@@ -63,9 +63,9 @@ func (s *site) claimRevisions() {
 	}
 	s.findSpans(highest, 2*possibleCount)
 	lastIndex, _ := s.findRevisionIndex(s.head + 1)
-	s.revisions = make([]revisionFacts, lastIndex+1)
+	s.revisions = make([]observedRevision, lastIndex+1)
 	for i := range s.revisions {
-		s.revisions[i] = revisionFacts{firstSeen: observation{time: never}, firstAcknowledged: never}
+		s.revisions[i] = observedRevision{firstSeen: observation{time: never}, firstAcknowledged: never}
 	}
 	for w := range s.visitWrites {
 		if w.outcome == OutcomeUnknown {
@@ -78,14 +78,15 @@ func (s *site) claimRevisions() {
 		if w.invoked <= s.load.end && !s.exceedsDrainTimeout(w.returned) {
 			s.lastLoadRevision = max(s.lastLoadRevision, w.revision)
 		}
-		switch facts := s.getFacts(w.revision); {
+		switch observed := s.getObservedState(w.revision); {
 		case w.revision == s.start:
-			s.addViolation(RuleRevisionClaimedTwice, w.getSubject(w.revision), "%v claims the revision before the first write", s.describeWrite(w))
-		case facts.writer != nil:
+			s.addViolation(RuleRevisionClaimedTwice, w.getSubject(w.revision),
+				"%v claims the revision before the first write", s.describeWrite(w))
+		case observed.writer != nil:
 			s.addViolation(RuleRevisionClaimedTwice, w.getSubject(w.revision), "%v and %v claim the same revision",
-				s.describeWrite(facts.writer), s.describeWrite(w))
+				s.describeWrite(observed.writer), s.describeWrite(w))
 		default:
-			facts.writer, facts.firstAcknowledged = w, w.returned
+			observed.writer, observed.firstAcknowledged = w, w.returned
 		}
 	}
 }
@@ -110,7 +111,8 @@ func (s *shard) observeRecord(r *record) {
 		if !c.site.hasRevision(op.reply.Revision) {
 			// A reply to a lease call need not carry a revision.
 			if op.reply.Revision != 0 || op.call.Type != Grant && op.call.Type != Revoke {
-				s.addViolation(RuleUnexplainedRevision, subject{client: c, keys: op.call.Keys, revision: op.reply.Revision, time: r.time},
+				s.addViolation(RuleUnexplainedRevision,
+					subject{client: c, keys: op.call.Keys, revision: op.reply.Revision, time: r.time},
 					"%v has a revision that the recorded writes cannot have produced", s.describeOperation(op, c))
 			}
 			return
@@ -152,7 +154,8 @@ func (s *shard) observeItems(at *site, items []Item) {
 	part := &s.parts[at.index]
 	for i := range items {
 		item := &items[i]
-		if item.ModRevision == at.start || !at.hasRevision(item.ModRevision) || at.getFacts(item.ModRevision).writer != nil {
+		if item.ModRevision == at.start || !at.hasRevision(item.ModRevision) ||
+			at.getObservedState(item.ModRevision).writer != nil {
 			continue
 		}
 		if part.unclaimed == nil {
@@ -163,34 +166,34 @@ func (s *shard) observeItems(at *site, items []Item) {
 	}
 }
 
-func (s *site) lockFacts(revision kv.Revision) (*revisionFacts, *sync.Mutex) {
+func (s *site) observedLocks(revision kv.Revision) (*observedRevision, *sync.Mutex) {
 	mutex := &s.locks[int(revision)%len(s.locks)].Mutex
 	mutex.Lock()
-	return s.getFacts(revision), mutex
+	return s.getObservedState(revision), mutex
 }
 
 func (s *site) lowerFirstSeen(seen observation) {
-	facts, mutex := s.lockFacts(seen.revision)
+	observed, mutex := s.observedLocks(seen.revision)
 	defer mutex.Unlock()
-	if seen.time < facts.firstSeen.time {
-		facts.firstSeen = seen
+	if seen.time < observed.firstSeen.time {
+		observed.firstSeen = seen
 	}
 }
 
 func (s *site) extendCurrentTime(revision kv.Revision, until microseconds) {
-	facts, mutex := s.lockFacts(revision)
+	observed, mutex := s.observedLocks(revision)
 	defer mutex.Unlock()
-	facts.currentUntil = max(facts.currentUntil, until)
+	observed.currentUntil = max(observed.currentUntil, until)
 }
 
-// propagateTimes turns the times of single revisions into the bounds of revisionFacts.
+// propagateTimes turns the times of single revisions into the bounds of observedRevision.
 func (s *site) propagateTimes() {
 	for i := len(s.revisions) - 2; i >= 0; i-- {
-		facts, next := &s.revisions[i], &s.revisions[i+1]
-		if next.firstSeen.time < facts.firstSeen.time {
-			facts.firstSeen = next.firstSeen
+		observed, next := &s.revisions[i], &s.revisions[i+1]
+		if next.firstSeen.time < observed.firstSeen.time {
+			observed.firstSeen = next.firstSeen
 		}
-		facts.firstAcknowledged = min(facts.firstAcknowledged, next.firstAcknowledged)
+		observed.firstAcknowledged = min(observed.firstAcknowledged, next.firstAcknowledged)
 	}
 	for i := 1; i < len(s.revisions); i++ {
 		s.revisions[i].currentUntil = max(s.revisions[i].currentUntil, s.revisions[i-1].currentUntil)
@@ -209,6 +212,6 @@ func (r *run) isBefore(a microseconds, clientA *client, b microseconds, clientB 
 // findEarlierObservation returns an observation of revision, or of a later one, that is
 // certainly before the given time on c's clock.
 func (s *site) findEarlierObservation(revision kv.Revision, time microseconds, c *client) (observation, bool) {
-	seen := s.getFacts(revision).firstSeen
+	seen := s.getObservedState(revision).firstSeen
 	return seen, s.isBefore(seen.time, seen.client, time, c)
 }

@@ -35,9 +35,11 @@ func (s *shard) verifyScanItems(c *scan, items []Item) {
 		c.digest += maphash.Comparable(digestSeed, item)
 		history := at.model.keys[item.Key]
 		if expected, matches := history.matchItem(item, c.Revision); !matches || item.Version == 0 {
-			s.addViolation(RuleScanResult, s.getScanSubject(c, item.Key), "%v returned %v; expected %v", c, s.describeItem(item), s.describeItem(expected))
+			s.addViolation(RuleScanResult, s.getScanSubject(c, item.Key), "%v returned %v; expected %v", c,
+				s.describeItem(item), s.describeItem(expected))
 		} else if c.returned[history.index] {
-			s.addViolation(RuleScanResult, s.getScanSubject(c, item.Key), "%v returned %v twice", c, s.describeItem(item))
+			s.addViolation(RuleScanResult, s.getScanSubject(c, item.Key), "%v returned %v twice", c,
+				s.describeItem(item))
 		} else if l := at.leases[item.Lease]; l != nil && at.hasRevision(c.Revision) {
 			l.raiseKeyRevision(c.Revision)
 		}
@@ -57,8 +59,10 @@ func (s *shard) verifyScanEnd(c *scan) {
 		}
 		for _, next := range scope.changes {
 			history := next.history
-			if (c.returned == nil || !c.returned[history.index]) && history.versions[0].ModRevision == next.revision && history.isRequired(c.Revision) {
-				s.addViolation(RuleScanResult, s.getScanSubject(c, history.key), "%v lacks %v", c, s.describeItem(history.getItem(history.key, c.Revision)))
+			if (c.returned == nil || !c.returned[history.index]) && history.versions[0].ModRevision == next.revision &&
+				history.isRequired(c.Revision) {
+				s.addViolation(RuleScanResult, s.getScanSubject(c, history.key), "%v lacks %v", c,
+					s.describeItem(history.getItem(history.key, c.Revision)))
 			}
 		}
 	}
@@ -77,9 +81,11 @@ func (s *site) verifyScans() {
 				s.finalRevision = max(s.finalRevision, c.Revision)
 			}
 			if !s.hasRevision(c.Revision) {
-				s.addViolation(RuleUnexplainedRevision, s.getScanSubject(c), "%v has a revision that the recorded writes cannot have produced", c)
+				s.addViolation(RuleUnexplainedRevision, s.getScanSubject(c),
+					"%v has a revision that the recorded writes cannot have produced", c)
 			} else if c.Final && c.Revision < s.lastLoadRevision {
-				s.addViolation(RuleScanResult, s.getScanSubject(c), "%v is final, but lacks %v", c, s.describeWrite(s.getFacts(s.lastLoadRevision).writer))
+				s.addViolation(RuleScanResult, s.getScanSubject(c), "%v is final, but lacks %v", c,
+					s.describeWrite(s.getObservedState(s.lastLoadRevision).writer))
 			}
 			// Scans that equal the model can still differ in its uncertain keys.
 			for _, other := range complete {
@@ -91,6 +97,7 @@ func (s *site) verifyScans() {
 		}
 	}
 	if s.finalRevision == 0 {
-		s.addViolation(RuleScanResult, subject{site: s, time: s.load.end}, "no cluster has a complete final scan, so no write is known to have survived")
+		s.addViolation(RuleScanResult, subject{site: s, time: s.load.end},
+			"no cluster has a complete final scan, so no write is known to have survived")
 	}
 }

@@ -56,7 +56,8 @@ func newScript(t *testing.T) *script {
 		}
 		s.writers = append(s.writers, writer)
 	}
-	s.alice, s.bob, s.carol = s.startClient(0, 0, "group_1"), s.startClient(0, 0, "group_1"), s.startClient(1, 0, "group_2")
+	s.alice, s.bob, s.carol = s.startClient(0, 0, "group_1"), s.startClient(0, 0, "group_1"),
+		s.startClient(1, 0, "group_2")
 	return s
 }
 
@@ -70,7 +71,9 @@ func (s *script) addStep(action string, start, end microseconds) *Step {
 }
 
 func (s *script) addFaultWindow(target string, start, end microseconds) {
-	s.manifest.Events = append(s.manifest.Events, Event{Action: "kill", Target: target, Start: getTestTime(start), End: getTestTime(end), OpensFaultWindow: true})
+	s.manifest.Events = append(s.manifest.Events, Event{
+		Action: "kill", Target: target, Start: getTestTime(start), End: getTestTime(end), OpensFaultWindow: true,
+	})
 }
 
 func (s *script) recordScan(scan Scan, items ...Item) {
@@ -92,7 +95,8 @@ func (s *script) requireRules(rules ...Rule) *Result {
 	s.t.Helper()
 	s.finishHistory()
 	result := checkHistory(s.t, s.directory)
-	if actual := slices.Sorted(maps.Keys(result.ViolationCounts)); !slices.Equal(actual, slices.Sorted(slices.Values(rules))) {
+	if actual := slices.Sorted(maps.Keys(result.ViolationCounts)); !slices.Equal(actual,
+		slices.Sorted(slices.Values(rules))) {
 		s.t.Fatalf("violated rules are %v; expected %v\n%s", actual, rules, formatResult(result))
 	}
 	isInvariant := func(rule Rule) bool { return ruleClasses[rule].invariant != 0 }
@@ -132,7 +136,8 @@ func (c scriptClient) runCall(call Invocation, latency microseconds, reply Reply
 }
 
 func (c scriptClient) putSlowly(key Key, revision kv.Revision, latency microseconds) Item {
-	return c.applyPut(key, revision, c.runCall(Invocation{Type: Put, Keys: []Key{key}}, latency, Reply{Outcome: OutcomeOK, Revision: revision}), 0)
+	return c.applyPut(key, revision,
+		c.runCall(Invocation{Type: Put, Keys: []Key{key}}, latency, Reply{Outcome: OutcomeOK, Revision: revision}), 0)
 }
 
 func (c scriptClient) putKey(key Key, revision kv.Revision) Item {
@@ -140,24 +145,29 @@ func (c scriptClient) putKey(key Key, revision kv.Revision) Item {
 }
 
 func (c scriptClient) putWithLease(kind OperationType, key Key, lease kv.LeaseID, revision kv.Revision) Item {
-	id := c.runCall(Invocation{Type: kind, Keys: []Key{key}, Lease: lease}, millisecond, Reply{Outcome: OutcomeOK, Revision: revision})
+	id := c.runCall(Invocation{Type: kind, Keys: []Key{key}, Lease: lease}, millisecond,
+		Reply{Outcome: OutcomeOK, Revision: revision})
 	return c.applyPut(key, revision, id, lease)
 }
 
 func (c scriptClient) getKey(key Key, revision kv.Revision, items ...Item) {
-	c.runCall(Invocation{Type: Get, Scope: Scope{ScopeKey, key}}, millisecond, Reply{Outcome: OutcomeOK, Revision: revision, Items: items})
+	c.runCall(Invocation{Type: Get, Scope: Scope{ScopeKey, key}}, millisecond,
+		Reply{Outcome: OutcomeOK, Revision: revision, Items: items})
 }
 
 func (c scriptClient) readPrefix(limit int, hasMore bool, items ...Item) {
-	c.runCall(Invocation{Type: Range, Scope: dataPrefix, Limit: limit}, millisecond, Reply{Outcome: OutcomeOK, Revision: c.head, Items: items, More: hasMore})
+	c.runCall(Invocation{Type: Range, Scope: dataPrefix, Limit: limit}, millisecond,
+		Reply{Outcome: OutcomeOK, Revision: c.head, Items: items, More: hasMore})
 }
 
 func (c scriptClient) grantLease(id kv.LeaseID) {
-	c.runCall(Invocation{Type: Grant, TTL: time.Duration(scriptTTL) * time.Microsecond}, millisecond, Reply{Outcome: OutcomeOK, Lease: id})
+	c.runCall(Invocation{Type: Grant, TTL: time.Duration(scriptTTL) * time.Microsecond}, millisecond,
+		Reply{Outcome: OutcomeOK, Lease: id})
 }
 
 func (c scriptClient) renewLease(id kv.LeaseID, missing ...kv.LeaseID) {
-	c.runCall(Invocation{Type: Renew, Leases: []kv.LeaseID{id}}, millisecond, Reply{Outcome: OutcomeOK, MissingLeases: missing})
+	c.runCall(Invocation{Type: Renew, Leases: []kv.LeaseID{id}}, millisecond,
+		Reply{Outcome: OutcomeOK, MissingLeases: missing})
 }
 
 func (c scriptClient) applyFault(fault ClientFault, duration microseconds) {
@@ -179,7 +189,9 @@ func (c scriptClient) watchScope(scope Scope, after kv.Revision, deliveries ...[
 func (s *script) observeEvents(events ...Item) {
 	observer := s.startClient(0, 0, "")
 	for keyspace := range s.manifest.Keyspaces {
-		selected := slices.DeleteFunc(slices.Clone(events), func(event Item) bool { return event.Key.GetKeyspace() != keyspace })
+		selected := slices.DeleteFunc(slices.Clone(events), func(event Item) bool {
+			return event.Key.GetKeyspace() != keyspace
+		})
 		observer.watchScope(Scope{ScopeKeyspace, NewKey(keyspace, 0)}, 1, selected)
 	}
 }

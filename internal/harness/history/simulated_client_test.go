@@ -97,7 +97,8 @@ func (s *simulation) executeBuggyCall(id OperationID, call *Invocation) (Reply, 
 		return store.executeCall(id, call), true
 	case call.Type == Get && s.triggerBug(bugStaleRead):
 		return Reply{Outcome: OutcomeOK, Revision: 1}, true
-	case call.Type == Lock && store.getItem(call.Keys[0]).Version != 0 && store.leases[call.Lease] != nil && s.triggerBug(bugDoubleLock):
+	case call.Type == Lock && store.getItem(call.Keys[0]).Version != 0 && store.leases[call.Lease] != nil &&
+		s.triggerBug(bugDoubleLock):
 		store.putKeys(call.Keys, id, call.Lease)
 		return Reply{Outcome: OutcomeOK, Revision: store.revision}, true
 	}

@@ -62,7 +62,9 @@ func (s *simulatedStore) putKeys(keys []Key, value OperationID, lease kv.LeaseID
 	s.revision++
 	var events []Item
 	for _, key := range keys {
-		item := Item{Key: key, Value: value, CreateRevision: s.revision, ModRevision: s.revision, Version: 1, Lease: lease}
+		item := Item{
+			Key: key, Value: value, CreateRevision: s.revision, ModRevision: s.revision, Version: 1, Lease: lease,
+		}
 		if key.IsLock() {
 			item.Value = 0
 		} else if previous := s.getItem(key); previous.Version != 0 {
@@ -111,9 +113,11 @@ func (s *simulatedStore) executeCall(id OperationID, call *Invocation) Reply {
 	switch {
 	case call.Type.isRead():
 		reply.Items = slices.DeleteFunc(s.listItems(call.Scope), func(item Item) bool {
-			return call.HasFrom && (s.compareBytes(item.Key, call.From) < 0 || call.ExcludeFrom && item.Key == call.From)
+			return call.HasFrom &&
+				(s.compareBytes(item.Key, call.From) < 0 || call.ExcludeFrom && item.Key == call.From)
 		})
-		if reply.More = call.Limit > 0 && len(reply.Items) > call.Limit; reply.More {
+		reply.More = call.Limit > 0 && len(reply.Items) > call.Limit
+		if reply.More {
 			reply.Items = reply.Items[:call.Limit]
 		}
 	case call.Type == Swap && s.getItem(call.Keys[0]).ModRevision != call.Revision,

@@ -177,7 +177,9 @@ func simulateHistory(t testing.TB, config simulationConfig) string {
 	directory := t.TempDir()
 	prefixCount := uint64(config.keyCount/20 + 11)
 	keyspaces := Keyspaces{{"data", prefixCount}, {"services", prefixCount}, {"locks", 2}}
-	s := &simulation{simulationConfig: config, random: rand.New(rand.NewPCG(config.seed, 1)), watches: map[Scope][]*simulatedWatch{}}
+	s := &simulation{
+		simulationConfig: config, random: rand.New(rand.NewPCG(config.seed, 1)), watches: map[Scope][]*simulatedWatch{},
+	}
 	s.store = simulatedStore{keyspaces, 1, map[Scope]map[Key]Item{}, map[kv.LeaseID]*simulatedLease{}, s.publishEvents}
 	for shard := range config.shardCount {
 		skew := s.drawDelay(config.clockError+1) - 1
@@ -200,9 +202,13 @@ func simulateHistory(t testing.TB, config simulationConfig) string {
 	s.finishRun()
 
 	manifest := Manifest{
-		Keyspaces: keyspaces, Sites: []Site{{}}, ShardCount: config.shardCount, ClockError: time.Duration(config.clockError) * time.Microsecond,
-		LoadStart: getTestTime(second), LoadEnd: getTestTime(loadEnd),
-		Limits: Limits{MaxWriteLatencyMS: new(100.0), MaxReadLatencyMS: new(100.0), MaxStalenessMS: new(100.0), MaxLeaseExpiryDelayMS: new(500.0)},
+		Keyspaces: keyspaces, Sites: []Site{{}}, ShardCount: config.shardCount,
+		ClockError: time.Duration(config.clockError) * time.Microsecond,
+		LoadStart:  getTestTime(second), LoadEnd: getTestTime(loadEnd),
+		Limits: Limits{
+			MaxWriteLatencyMS: new(100.0), MaxReadLatencyMS: new(100.0), MaxStalenessMS: new(100.0),
+			MaxLeaseExpiryDelayMS: new(500.0),
+		},
 	}
 	saveHistory(t, directory, &manifest, s.writers...)
 	if config.bug != bugNone && !s.isBugDone {
@@ -266,7 +272,9 @@ func (s *simulation) startObserver() {
 func (s *simulation) openWatch(c *simulatedClient, scope Scope) *simulatedWatch {
 	w := &simulatedWatch{client: c, id: c.writer.OpenWatch(c.id, scope, s.store.revision, false)}
 	scope = s.store.keyspaces.normalizeScope(scope)
-	s.watches[scope] = append(slices.DeleteFunc(s.watches[scope], func(old *simulatedWatch) bool { return old.client.isCrashed }), w)
+	s.watches[scope] = append(slices.DeleteFunc(s.watches[scope], func(old *simulatedWatch) bool {
+		return old.client.isCrashed
+	}), w)
 	return w
 }
 

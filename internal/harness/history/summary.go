@@ -47,15 +47,24 @@ func (m *meter) summarizeGroups(result *Result) {
 		worstP99 = max(worstP99, figures.P99WriteLatencyMS)
 		// The verdict counts exactly, so it does not depend on the histogram's rounding.
 		if writes := &t.latencies[metricWrite]; t.overP99LimitCount > writes.count-writes.getRank(990) {
-			m.addViolation(RuleP99WriteLatency, subject{site: g.site, time: m.load.end}, "p99 write latency of %s is %s: %d of %d writes exceed the limit of %g ms",
-				g.name, formatMilliseconds(figures.P99WriteLatencyMS), t.overP99LimitCount, writes.count, *m.Limits.P99WriteLatencyMS)
+			m.addViolation(RuleP99WriteLatency, subject{site: g.site, time: m.load.end},
+				"p99 write latency of %s is %s: %d of %d writes exceed the limit of %g ms",
+				g.name, formatMilliseconds(figures.P99WriteLatencyMS), t.overP99LimitCount, writes.count,
+				*m.Limits.P99WriteLatencyMS)
 		}
 	}
 	result.Figures = all.getFigures()
 	result.P99WriteLatencyMS = worstP99
-	if limit, first := m.Limits.MaxCompactedWatchCount, m.firstCompaction; limit != nil && first != nil && all.compactedWatchCount > int64(*limit) {
-		m.addViolation(RuleCompactedWatch, subject{client: first.client, revision: first.cursor, time: m.firstCompactionTime},
-			"%d watches ended with a compacted error, and the limit is %d; the first was %v", all.compactedWatchCount, *limit, m.describeWatch(first))
+	if limit := m.Limits.MaxFailedWriteCount; limit != nil && all.failedCounts[metricWrite] > int64(*limit) {
+		m.addViolation(RuleFailedWrite, subject{site: m.sites[0], time: m.load.end},
+			"%d writes failed, and the limit is %d", all.failedCounts[metricWrite], *limit)
+	}
+	if limit, first := m.Limits.MaxCompactedWatchCount, m.firstCompaction; limit != nil && first != nil &&
+		all.compactedWatchCount > int64(*limit) {
+		m.addViolation(RuleCompactedWatch,
+			subject{client: first.client, revision: first.cursor, time: m.firstCompactionTime},
+			"%d watches ended with a compacted error, and the limit is %d; the first was %v", all.compactedWatchCount,
+			*limit, m.describeWatch(first))
 	}
 }
 
@@ -66,18 +75,21 @@ func (m *meter) summarizeSteps(result *Result) {
 	for i, step := range m.Steps {
 		during, duration := m.steps[i], step.End.Sub(step.Start)
 		result.Steps = append(result.Steps, StepResult{
-			Action: step.Action, Target: step.Target, OffsetS: m.getOffset(during.start), DurationS: duration.Seconds(), Figures: m.byStep[i].getFigures(),
+			Action: step.Action, Target: step.Target, OffsetS: m.getOffset(during.start), DurationS: duration.Seconds(),
+			Figures: m.byStep[i].getFigures(),
 		})
 		if step.Action != "wait" {
 			result.MigrationDurationS += duration.Seconds()
 		}
-		if gap := map[string]*float64{"promote": &result.PromoteWriteGapMS, "rollback": &result.RollbackWriteGapMS}[step.Action]; gap != nil {
+		if gap := map[string]*float64{"promote": &result.PromoteWriteGapMS,
+			"rollback": &result.RollbackWriteGapMS}[step.Action]; gap != nil {
 			for _, times := range m.handoverAcknowledgements {
 				*gap = max(*gap, findLongestGap(times, during).getMilliseconds())
 			}
 		}
 		if step.Error != "" {
-			m.addViolation(RuleStepTimeout, subject{time: during.end}, "step %d (%s) did not complete: %s", i+1, formatStep(step.Action, step.Target), step.Error)
+			m.addViolation(RuleStepTimeout, subject{time: during.end}, "step %d (%s) did not complete: %s", i+1,
+				formatStep(step.Action, step.Target), step.Error)
 		} else if step.Timeout > 0 && duration > step.Timeout {
 			m.addViolation(RuleStepTimeout, subject{time: during.end}, "step %d (%s) took %v, and its timeout is %v",
 				i+1, formatStep(step.Action, step.Target), duration, step.Timeout)

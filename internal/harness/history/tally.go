@@ -142,8 +142,11 @@ func (t *secondTally) getSecond(offset int) Second {
 	writes, reads := &t.latencies[metricWrite], &t.latencies[metricRead]
 	return Second{
 		OffsetS:    offset,
-		WriteCount: writes.count, P99WriteLatencyMS: writes.getQuantileMS(990), MaxWriteLatencyMS: writes.maximum.getMilliseconds(),
-		ReadCount: reads.count, P99ReadLatencyMS: reads.getQuantileMS(990), MaxReadLatencyMS: reads.maximum.getMilliseconds(),
-		CompletedWriteCount: t.completedCounts[metricWrite].Load(), CompletedReadCount: t.completedCounts[metricRead].Load(),
+		WriteCount: writes.count, P99WriteLatencyMS: writes.getQuantileMS(990),
+		MaxWriteLatencyMS: writes.maximum.getMilliseconds(),
+		ReadCount:         reads.count, P99ReadLatencyMS: reads.getQuantileMS(990),
+		MaxReadLatencyMS:    reads.maximum.getMilliseconds(),
+		CompletedWriteCount: t.completedCounts[metricWrite].Load(),
+		CompletedReadCount:  t.completedCounts[metricRead].Load(),
 	}
 }

@@ -17,13 +17,15 @@ func (r *Result) WriteText(output io.Writer) error {
 	const columns = "WRITES\tP99 WRITE\tMAX WRITE\tMAX READ\tMAX STALENESS\tMAX IN FAULT"
 	fmt.Fprintf(table, "STEP\tDURATION\t%s\n", columns)
 	for _, step := range r.Steps {
-		fmt.Fprintf(table, "%s\t%.2f s\t%s\n", formatStep(step.Action, step.Target), step.DurationS, step.formatColumns())
+		fmt.Fprintf(table, "%s\t%.2f s\t%s\n", formatStep(step.Action, step.Target), step.DurationS,
+			step.formatColumns())
 	}
 	fmt.Fprintf(table, "\nGROUP\tSITE\t%s\n", columns)
 	for _, g := range r.Groups {
 		fmt.Fprintf(table, "%s\t%s\t%s\n", g.Group, g.Site, g.formatColumns())
 	}
-	fmt.Fprintf(table, "\nlongest write wait\t%s (%s in fault windows)\n", formatMilliseconds(r.MaxWriteLatencyMS), formatMilliseconds(r.MaxFaultWriteLatencyMS))
+	fmt.Fprintf(table, "\nlongest write wait\t%s (%s in fault windows)\n", formatMilliseconds(r.MaxWriteLatencyMS),
+		formatMilliseconds(r.MaxFaultWriteLatencyMS))
 	fmt.Fprintf(table, "promote write gap\t%s\n", formatMilliseconds(r.PromoteWriteGapMS))
 	fmt.Fprintf(table, "rollback write gap\t%s\n", formatMilliseconds(r.RollbackWriteGapMS))
 	fmt.Fprintf(table, "lease expiry delay\t%s\n", formatMilliseconds(r.MaxLeaseExpiryDelayMS))
@@ -35,13 +37,16 @@ func (r *Result) WriteText(output io.Writer) error {
 	}
 	fmt.Fprintf(table, "failures\t%d failed writes, %d failed reads, %d lost leases, %d compacted watches\n",
 		r.FailedWriteCount, r.FailedReadCount, r.LostLeaseCount, r.CompactedWatchCount)
-	fmt.Fprintf(table, "checked\t%d records, %d revisions (%d unresolved, %d gaps), %d unknown outcomes, %d expired leases\n",
-		r.RecordCount, r.RevisionCount, r.UnresolvedRevisionCount, r.RevisionGapCount, r.UnknownOutcomeCount, r.ExpiredLeaseCount)
+	fmt.Fprintf(table,
+		"checked\t%d records, %d revisions (%d unresolved, %d gaps), %d unknown outcomes, %d expired leases\n",
+		r.RecordCount, r.RevisionCount, r.UnresolvedRevisionCount, r.RevisionGapCount, r.UnknownOutcomeCount,
+		r.ExpiredLeaseCount)
 	if err := table.Flush(); err != nil {
 		return err
 	}
 	r.writeViolations(&text)
-	fmt.Fprintf(&text, "\ninvariants: %s\nlimits:     %s\n", formatVerdict(r.InvariantsPassed), formatVerdict(r.LimitsPassed))
+	fmt.Fprintf(&text, "\ninvariants: %s\nlimits:     %s\n", formatVerdict(r.InvariantsPassed),
+		formatVerdict(r.LimitsPassed))
 	_, err := text.WriteTo(output)
 	return err
 }
@@ -49,12 +54,14 @@ func (r *Result) WriteText(output io.Writer) error {
 func (r *Result) writeViolations(text *bytes.Buffer) {
 	const shownPerRule = 3
 	for _, rule := range slices.Sorted(maps.Keys(r.ViolationCounts)) {
-		fmt.Fprintf(text, "\n%s: %d violations\n", strings.TrimSpace(ruleClasses[rule].promise+" "+string(rule)), r.ViolationCounts[rule])
+		fmt.Fprintf(text, "\n%s: %d violations\n", strings.TrimSpace(ruleClasses[rule].promise+" "+string(rule)),
+			r.ViolationCounts[rule])
 		shownCount := 0
 		for _, violation := range r.Violations {
 			if violation.Rule == rule && shownCount < shownPerRule {
 				shownCount++
-				fmt.Fprintf(text, "  %s: %s\n", strings.TrimSpace(fmt.Sprintf("%s at %.3fs", violation.Site, violation.OffsetS)), violation.Message)
+				fmt.Fprintf(text, "  %s: %s\n",
+					strings.TrimSpace(fmt.Sprintf("%s at %.3fs", violation.Site, violation.OffsetS)), violation.Message)
 			}
 		}
 	}
@@ -62,7 +69,9 @@ func (r *Result) writeViolations(text *bytes.Buffer) {
 
 func (f *Figures) formatColumns() string {
 	columns := []string{fmt.Sprint(f.WriteCount)}
-	for _, value := range []float64{f.P99WriteLatencyMS, f.MaxWriteLatencyMS, f.MaxReadLatencyMS, f.MaxStalenessMS, f.MaxFaultLatencyMS} {
+	for _, value := range []float64{
+		f.P99WriteLatencyMS, f.MaxWriteLatencyMS, f.MaxReadLatencyMS, f.MaxStalenessMS, f.MaxFaultLatencyMS,
+	} {
 		columns = append(columns, formatMilliseconds(value))
 	}
 	return strings.Join(columns, "\t")

@@ -12,31 +12,53 @@ import (
 // Rule names one check.
 type Rule string
 
-// The rules of the invariants.
+// The rules of the invariants. Each comment says when the rule is broken.
 const (
+	// RuleRevisionClaimedTwice: two acknowledged writes have one revision.
 	RuleRevisionClaimedTwice Rule = "revision_claimed_twice"
-	RuleUnexplainedRevision  Rule = "unexplained_revision"
-	RuleWriteOrder           Rule = "write_order"
-	RuleWriteResult          Rule = "write_result"
-	RuleReadResult           Rule = "read_result"
-	RuleScanResult           Rule = "scan_result"
-	RuleHistoryMismatch      Rule = "history_mismatch"
-	RuleAnomaly              Rule = "anomaly"
-	RuleDuplicateWrite       Rule = "duplicate_write"
-	RuleRevisionRegression   Rule = "revision_regression"
-	RuleStaleRead            Rule = "stale_read"
-	RuleMissedEvent          Rule = "missed_event"
-	RuleEventOrder           Rule = "event_order"
-	RuleEventContent         Rule = "event_content"
-	RuleWatchEnd             Rule = "watch_end"
-	RuleLockHolder           Rule = "lock_holder"
-	RuleFencingToken         Rule = "fencing_token"
-	RuleEarlyLeaseExpiry     Rule = "early_lease_expiry"
-	RuleLostLease            Rule = "lost_lease"
-	RuleLeaseState           Rule = "lease_state"
+	// RuleUnexplainedRevision: no write or lease end accounts for a revision that is neither reserved nor in a gap.
+	RuleUnexplainedRevision Rule = "unexplained_revision"
+	// RuleWriteOrder: a write is ordered before a revision that some client had seen before it was sent.
+	RuleWriteOrder Rule = "write_order"
+	// RuleWriteResult: the result of a swap or the count of a delete does not fit the state at its revision.
+	RuleWriteResult Rule = "write_result"
+	// RuleReadResult: a read differs from the state at its revision in content, order, completeness or limit.
+	RuleReadResult Rule = "read_result"
+	// RuleScanResult: a cluster's scan is missing, lacks a write, or differs from the model or the other cluster's.
+	RuleScanResult Rule = "scan_result"
+	// RuleHistoryMismatch: a replayed revision has different events on two etcd clusters. The harness finds this.
+	RuleHistoryMismatch Rule = "history_mismatch"
+	// RuleAnomaly: a client received something impossible, such as a key of no keyspace.
+	RuleAnomaly Rule = "anomaly"
+	// RuleDuplicateWrite: a write took effect twice, or after a reply that said it had no effect.
+	RuleDuplicateWrite Rule = "duplicate_write"
+	// RuleRevisionRegression: a read is older than a revision that its client had seen.
+	RuleRevisionRegression Rule = "revision_regression"
+	// RuleStaleRead: a linearizable read is older than a revision that any client had seen.
+	RuleStaleRead Rule = "stale_read"
+	// RuleMissedEvent: a watch skips a change, or splits a revision.
+	RuleMissedEvent Rule = "missed_event"
+	// RuleEventOrder: a watch repeats or reorders a change.
+	RuleEventOrder Rule = "event_order"
+	// RuleEventContent: a watch alters or invents a change.
+	RuleEventContent Rule = "event_content"
+	// RuleWatchEnd: a watch ends with an error other than compacted, or is not drained.
+	RuleWatchEnd Rule = "watch_end"
+	// RuleLockHolder: two holders with unexpired leases overlap, or an acquire or release does not fit the state.
+	RuleLockHolder Rule = "lock_holder"
+	// RuleFencingToken: a token decreases, belongs to no acquisition, or is stale while its lease is unexpired.
+	RuleFencingToken Rule = "fencing_token"
+	// RuleEarlyLeaseExpiry: a lease ends less than its TTL after its last acknowledged renewal was sent.
+	RuleEarlyLeaseExpiry Rule = "early_lease_expiry"
+	// RuleLostLease: a lease is lost, and its client had not crashed or been paused or partitioned since renewing it.
+	// An etcd client's first keepalive that takes over 5 s counts, unless it overlaps two simultaneous faults.
+	RuleLostLease Rule = "lost_lease"
+	// RuleLeaseState: an ended lease has a key, or a lease ID is not granted exactly once.
+	RuleLeaseState Rule = "lease_state"
 )
 
-// The rules of the limits.
+// The rules of the limits, named after the scenario's fields. RuleStepTimeout, RuleFailedRead and RuleDrainTimeout
+// always apply. The last is broken by a request or a watch that is still outstanding DrainTimeout after the load.
 const (
 	RuleStepTimeout     Rule = "step_timeout"
 	RuleWriteLatency    Rule = "max_write_latency_ms"
@@ -48,6 +70,7 @@ const (
 	RuleDrainTimeout    Rule = "drain_timeout"
 	RuleLeaseExpiry     Rule = "max_lease_expiry_delay_ms"
 	RuleCompactedWatch  Rule = "max_compacted_watch_count"
+	RuleFailedWrite     Rule = "max_failed_write_count"
 )
 
 var ruleClasses = map[Rule]struct {
@@ -78,6 +101,7 @@ var ruleClasses = map[Rule]struct {
 	RuleReadLatency:          {"P5", 0},
 	RuleFaultLatency:         {"P5", 0},
 	RuleFailedRead:           {"P5", 0},
+	RuleFailedWrite:          {"P5", 0},
 	RuleLeaseExpiry:          {"P7", 0},
 	RuleCompactedWatch:       {"P3", 0},
 }
@@ -111,7 +135,8 @@ func (r *run) newViolationLog() *violationLog {
 // addViolation formats its message only if the violation is kept, so arguments that
 // are costly to describe should be a fmt.Stringer.
 func (l *violationLog) addViolation(rule Rule, about subject, format string, arguments ...any) {
-	if l.counts[rule]++; l.counts[rule] > maxViolationsPerRule {
+	l.counts[rule]++
+	if l.counts[rule] > maxViolationsPerRule {
 		return
 	}
 	violation := Violation{
@@ -147,7 +172,8 @@ func (r *run) setVerdict(result *Result) {
 		}
 	}
 	slices.SortFunc(all, func(a, b Violation) int {
-		return cmp.Or(min(b.Invariant, 1)-min(a.Invariant, 1), cmp.Compare(a.OffsetS, b.OffsetS), cmp.Compare(a.Message, b.Message))
+		return cmp.Or(min(b.Invariant, 1)-min(a.Invariant, 1), cmp.Compare(a.OffsetS, b.OffsetS),
+			cmp.Compare(a.Message, b.Message))
 	})
 	result.InvariantsPassed, result.LimitsPassed = true, true
 	keptCounts := map[Rule]int{}
@@ -157,7 +183,8 @@ func (r *run) setVerdict(result *Result) {
 		} else {
 			result.LimitsPassed = false
 		}
-		if keptCounts[violation.Rule]++; keptCounts[violation.Rule] <= maxViolationsPerRule {
+		keptCounts[violation.Rule]++
+		if keptCounts[violation.Rule] <= maxViolationsPerRule {
 			result.Violations = append(result.Violations, violation)
 		}
 	}
@@ -211,7 +238,8 @@ func (r *run) describeOperation(op *operation, c *client) description {
 			target = r.formatScope(op.call.Scope)
 		}
 		text := strings.TrimSpace(fmt.Sprintf("%v %d %s", op.call.Type, op.id, target))
-		text += fmt.Sprintf(" of %v (sent %s, returned %s, %v", c, r.formatTime(op.invoked), r.formatTime(op.returned), op.reply.Outcome)
+		text += fmt.Sprintf(" of %v (sent %s, returned %s, %v", c, r.formatTime(op.invoked), r.formatTime(op.returned),
+			op.reply.Outcome)
 		if op.reply.Outcome.hasRevision() {
 			text += fmt.Sprintf(" at revision %d", op.reply.Revision)
 		}

@@ -37,7 +37,9 @@ func (m *model) newChangeQueue(scope Scope, after kv.Revision) *changeQueue {
 	queue := &changeQueue{}
 	if history := m.keys[scope.Key]; scope.Type == ScopeKey && history != nil {
 		all := history.versions
-		queue.key, queue.versions = history, all[sort.Search(len(all), func(i int) bool { return all[i].ModRevision > after }):]
+		queue.key, queue.versions = history, all[sort.Search(len(all), func(i int) bool {
+			return all[i].ModRevision > after
+		}):]
 	} else if history := m.scopes[scope]; history != nil {
 		all := history.changes
 		queue.changes = all[sort.Search(len(all), func(i int) bool { return all[i].revision > after }):]
@@ -92,7 +94,8 @@ func (w *watch) getSubject(item Item, now microseconds) subject {
 
 func (r *run) describeWatch(w *watch) description {
 	return func() string {
-		return fmt.Sprintf("watch %d on %s of %v (opened %s after revision %d)", w.id, r.formatScope(w.scope), w.client, r.formatTime(w.opened), w.after)
+		return fmt.Sprintf("watch %d on %s of %v (opened %s after revision %d)", w.id, r.formatScope(w.scope), w.client,
+			r.formatTime(w.opened), w.after)
 	}
 }
 
@@ -108,12 +111,13 @@ func (s *shard) verifyEvents(w *watch, events []Item, now microseconds) {
 			s.addViolation(RuleEventOrder, w.getSubject(events[0], now), "%v delivered %v after revision %d",
 				s.describeWatch(w), s.describeItem(events[0]), w.cursor)
 		case !w.client.site.hasRevision(revision):
-			s.addViolation(RuleEventContent, w.getSubject(events[0], now), "%v delivered %v, at a revision that the recorded writes cannot have produced",
+			s.addViolation(RuleEventContent, w.getSubject(events[0], now),
+				"%v delivered %v, at a revision that the recorded writes cannot have produced",
 				s.describeWatch(w), s.describeItem(events[0]))
 		default:
 			s.verifyRevisionEvents(w, events[:count], now)
 			w.cursor = revision
-			w.client.raiseFloor(observation{revision, now, w.client, 0})
+			w.client.raiseMinRevision(observation{revision, now, w.client, 0})
 			s.meter.measureDelivery(w, revision, count, now)
 		}
 		events = events[count:]
@@ -132,10 +136,11 @@ func (s *shard) verifyRevisionEvents(w *watch, events []Item, now microseconds) 
 					s.describeWatch(w), s.describeItem(event), s.describeItem(expected))
 			}
 		} else if i > 0 && events[i-1].Key == event.Key {
-			s.addViolation(RuleEventOrder, w.getSubject(event, now), "%v delivered %v twice", s.describeWatch(w), s.describeItem(event))
+			s.addViolation(RuleEventOrder, w.getSubject(event, now), "%v delivered %v twice", s.describeWatch(w),
+				s.describeItem(event))
 		} else if event.Version != 0 || !w.client.site.model.keys[event.Key].isUncertain(revision) {
-			s.addViolation(RuleEventContent, w.getSubject(event, now), "%v delivered %v, which is not a change in its scope",
-				s.describeWatch(w), s.describeItem(event))
+			s.addViolation(RuleEventContent, w.getSubject(event, now),
+				"%v delivered %v, which is not a change in its scope", s.describeWatch(w), s.describeItem(event))
 		}
 	}
 	s.verifyNothingMissed(w, revision+1, 0, now)
@@ -144,7 +149,8 @@ func (s *shard) verifyRevisionEvents(w *watch, events []Item, now microseconds) 
 // verifyNothingMissed checks that w has delivered every change that precedes key at revision.
 func (s *shard) verifyNothingMissed(w *watch, revision kv.Revision, key Key, now microseconds) {
 	if missed, found := w.getPending().dropChangesBefore(revision, key); found {
-		s.addViolation(RuleMissedEvent, w.getSubject(missed, now), "%v did not deliver %v; its previous delivery ended at revision %d",
+		s.addViolation(RuleMissedEvent, w.getSubject(missed, now),
+			"%v did not deliver %v; its previous delivery ended at revision %d",
 			s.describeWatch(w), s.describeItem(missed), w.cursor)
 	}
 }
@@ -159,7 +165,8 @@ func (s *shard) verifyWatchEnd(w *watch, reason WatchEnd, through kv.Revision, n
 		s.verifyNothingMissed(w, through+1, 0, now)
 	case reason == WatchBehind:
 		if pending, found := w.getPending().dropChangesBefore(through+1, 0); found {
-			s.addViolation(RuleDrainTimeout, w.getSubject(pending, now), "%v had not reached %v after a wait of %v", s.describeWatch(w), s.describeItem(pending), DrainTimeout)
+			s.addViolation(RuleDrainTimeout, w.getSubject(pending, now), "%v had not reached %v after a wait of %v",
+				s.describeWatch(w), s.describeItem(pending), DrainTimeout)
 		}
 	case reason == WatchCompacted:
 		s.meter.countCompactedWatch(w, now)
@@ -189,7 +196,8 @@ func (s *shard) verifyOpenWatches(now microseconds) {
 // the staleness limit: its first measurable change was still undelivered at the given time.
 func (s *shard) measureUndeliveredChange(w *watch, ended microseconds) {
 	at, pending := w.client.site, w.getPending()
-	for next, ok := pending.peekChange(); ok && at.getFacts(next.revision).firstAcknowledged < ended; next, ok = pending.peekChange() {
+	for next, ok := pending.peekChange(); ok &&
+		at.getObservedState(next.revision).firstAcknowledged < ended; next, ok = pending.peekChange() {
 		if !next.history.isUncertain(next.revision) && s.meter.measureWatchStaleness(w, next.revision, ended) {
 			return
 		}

@@ -92,7 +92,8 @@ func (w *Writer) writeBlocks(file *os.File) error {
 		checksum = crc32.Update(checksum, checksumTable, records)
 		binary.LittleEndian.PutUint32(block[4:], checksum)
 		_, err = file.Write(block)
-		if blockCount++; err == nil && blockCount%blocksPerSync == 0 {
+		blockCount++
+		if err == nil && blockCount%blocksPerSync == 0 {
 			err = file.Sync()
 		}
 	}
@@ -121,10 +122,10 @@ func (w *Writer) AlignManifest(manifest *Manifest) {
 func (w *Writer) beginRecord(kind recordType, fields ...uint64) time.Time {
 	w.mutex.Lock()
 	now := w.getTime()
-	stamp := max(w.lastTime, (w.origin.UnixNano()+int64(now.Sub(w.origin)))/1000)
-	w.appendNumbers(uint64(kind), uint64(stamp-w.lastTime))
+	timestamp := max(w.lastTime, (w.origin.UnixNano()+int64(now.Sub(w.origin)))/1000)
+	w.appendNumbers(uint64(kind), uint64(timestamp-w.lastTime))
 	w.appendNumbers(fields...)
-	w.lastTime = stamp
+	w.lastTime = timestamp
 	return now
 }
 
@@ -196,7 +197,8 @@ func (w *Writer) Return(id OperationID, reply *Reply) {
 // revision, which is that of its initial read. Call it after that read and before the
 // library gets the watch. A watch that the library resumes is still the same watch.
 func (w *Writer) OpenWatch(client ClientID, scope Scope, after kv.Revision, isSlowConsumer bool) WatchID {
-	w.beginRecord(recordOpenWatch, uint64(client), uint64(scope.Type), uint64(scope.Key), uint64(after), selectFlag(isSlowConsumer, 1))
+	w.beginRecord(recordOpenWatch, uint64(client), uint64(scope.Type), uint64(scope.Key), uint64(after),
+		selectFlag(isSlowConsumer, 1))
 	defer w.endRecord()
 	w.lastWatch++
 	return w.lastWatch

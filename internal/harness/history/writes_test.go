@@ -14,7 +14,9 @@ func TestWriteRules(t *testing.T) {
 			s.bob.runCall(Invocation{Type: Put, Keys: []Key{keyB}}, 0, Reply{Outcome: OutcomeOK, Revision: 2})
 		}},
 		{"revision without a cause", []Rule{RuleUnexplainedRevision}, func(s *script) { s.alice.putKey(keyA, 3) }},
-		{"revision far beyond the writes", []Rule{RuleUnexplainedRevision}, func(s *script) { s.alice.getKey(keyA, 1<<60) }},
+		{"revision far beyond the writes", []Rule{RuleUnexplainedRevision}, func(s *script) {
+			s.alice.getKey(keyA, 1<<60)
+		}},
 		{"unseen revision of an unknown outcome", nil, func(s *script) {
 			s.bob.invokeCall(putA)
 			item := s.alice.putKey(keyA, 3)
@@ -56,12 +58,14 @@ func TestWriteRules(t *testing.T) {
 		}},
 		{"unknown delete applied twice", []Rule{RuleDuplicateWrite}, func(s *script) {
 			s.bob.invokeCall(deleteA)
-			s.observeEvents(s.alice.putKey(keyA, 2), s.applyDelete(keyA, 3), s.alice.putKey(keyA, 4), s.applyDelete(keyA, 5))
+			s.observeEvents(s.alice.putKey(keyA, 2), s.applyDelete(keyA, 3), s.alice.putKey(keyA, 4),
+				s.applyDelete(keyA, 5))
 		}},
 		{"unknown deletes that need reassignment", nil, func(s *script) {
 			s.bob.invokeCall(Invocation{Type: Delete, Keys: []Key{keyA, keyB}})
 			s.bob.invokeCall(Invocation{Type: Delete, Keys: []Key{keyA, keyC}})
-			s.observeEvents(s.alice.putKey(keyA, 2), s.applyDelete(keyA, 3), s.alice.putKey(keyB, 4), s.applyDelete(keyB, 5))
+			s.observeEvents(s.alice.putKey(keyA, 2), s.applyDelete(keyA, 3), s.alice.putKey(keyB, 4),
+				s.applyDelete(keyB, 5))
 		}},
 		{"half of an unknown delete", []Rule{RuleUnexplainedRevision}, func(s *script) {
 			s.bob.invokeCall(Invocation{Type: Delete, Keys: []Key{keyA, keyB}})
@@ -69,15 +73,18 @@ func TestWriteRules(t *testing.T) {
 		}},
 		{"swap on a changed key", []Rule{RuleWriteResult}, func(s *script) {
 			s.alice.putKey(keyA, 2)
-			s.applyPut(keyA, 3, s.bob.runCall(Invocation{Type: Swap, Keys: []Key{keyA}}, 0, Reply{Outcome: OutcomeOK, Revision: 3}), 0)
+			s.applyPut(keyA, 3,
+				s.bob.runCall(Invocation{Type: Swap, Keys: []Key{keyA}}, 0, Reply{Outcome: OutcomeOK, Revision: 3}), 0)
 		}},
 		{"conflict on an unchanged key", []Rule{RuleWriteResult}, func(s *script) {
 			s.alice.putKey(keyA, 2)
-			s.bob.runCall(Invocation{Type: Swap, Keys: []Key{keyA}, Revision: 2}, 0, Reply{Outcome: OutcomeConflict, Revision: 2})
+			s.bob.runCall(Invocation{Type: Swap, Keys: []Key{keyA}, Revision: 2}, 0,
+				Reply{Outcome: OutcomeConflict, Revision: 2})
 		}},
 		{"stale conflict", []Rule{RuleWriteOrder}, func(s *script) {
 			s.alice.putKey(keyA, 2)
-			s.bob.runCall(Invocation{Type: Swap, Keys: []Key{keyA}, Revision: 2}, 0, Reply{Outcome: OutcomeConflict, Revision: 1})
+			s.bob.runCall(Invocation{Type: Swap, Keys: []Key{keyA}, Revision: 2}, 0,
+				Reply{Outcome: OutcomeConflict, Revision: 1})
 		}},
 		{"delete that misses an existing key", []Rule{RuleWriteResult}, func(s *script) {
 			s.alice.putKey(keyA, 2)
@@ -102,15 +109,18 @@ func TestViolationNamesBothOperations(t *testing.T) {
 	s.alice.putKey(keyA, 3)
 	s.carol.putKey(keyB, 2)
 	expected := Violation{
-		Rule: RuleWriteOrder, Promise: "P1", Invariant: 1, Site: "site-1", Client: "client 1.1 in group_2", Key: "/data/0/10", Revision: 2, OffsetS: 0.004,
-		Message: "put 1025 /data/0/10 of client 1.1 in group_2 (sent 0.003000s, returned 0.004000s, ok at revision 2) is out of real-time order: " +
+		Rule: RuleWriteOrder, Promise: "P1", Invariant: 1, Site: "site-1", Client: "client 1.1 in group_2",
+		Key: "/data/0/10", Revision: 2, OffsetS: 0.004,
+		Message: "put 1025 /data/0/10 of client 1.1 in group_2 (sent 0.003000s, returned 0.004000s, ok at revision " +
+			"2) is out of real-time order: " +
 			"it was sent after operation 1024 of client 0.1 in group_1 had returned revision 3 at 0.002000s",
 	}
 	result := s.requireRules(RuleWriteOrder)
 	if actual := result.Violations[0]; actual != expected {
 		t.Errorf("violation is %+v; expected %+v", actual, expected)
 	}
-	if text := formatResult(result); !strings.Contains(text, expected.Message) || !strings.HasSuffix(text, "invariants: FAILED\nlimits:     passed\n") {
+	if text := formatResult(result); !strings.Contains(text, expected.Message) ||
+		!strings.HasSuffix(text, "invariants: FAILED\nlimits:     passed\n") {
 		t.Errorf("the text lacks the violation or the verdict:\n%s", text)
 	}
 }

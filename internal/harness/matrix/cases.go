@@ -35,7 +35,8 @@ var committedNames = []string{
 	"mirror-lag", "retention-limit", "source-lost", "split-ownership", "target-destroyed",
 }
 
-// recoveryNames lists the scenario files that wipe or restore a whole Raft group. Their load is small, so it is not scaled.
+// recoveryNames lists the scenario files that wipe or restore a whole Raft group. Their load is small, so it is not
+// scaled.
 var recoveryNames = []string{
 	"source-wiped", "source-wiped-etcd-clients", "source-restored", "source-restored-etcd-clients",
 	"source-restored-before-seed", "source-restored-before-promote", "source-restored-after-rollback",
@@ -127,7 +128,9 @@ func readCommittedCases(directory string, seed uint64) ([]Case, error) {
 		if err != nil {
 			return nil, err
 		}
-		cases = append(cases, Case{Name: name, Seed: seed, Scenario: content, IsUnscaled: slices.Contains(recoveryNames, name)})
+		cases = append(cases, Case{
+			Name: name, Seed: seed, Scenario: content, IsUnscaled: slices.Contains(recoveryNames, name),
+		})
 	}
 	return cases, nil
 }
@@ -207,7 +210,8 @@ func (b *caseBuilder) encodeScenario(load []byte) ([]byte, error) {
 	}
 	file.GatewayCount, file.CompactionInterval, file.Steps = b.gatewayCount, 30, b.steps
 	file.Limits = fields{
-		"max_write_latency_ms": maxWaitMS, "max_read_latency_ms": maxWaitMS, "max_staleness_ms": maxWaitMS, "max_fault_latency_ms": maxWaitMS,
+		"max_write_latency_ms": maxWaitMS, "max_read_latency_ms": maxWaitMS, "max_staleness_ms": maxWaitMS,
+		"max_fault_latency_ms":      maxWaitMS,
 		"max_lease_expiry_delay_ms": maxExpiryDelayMS, "max_compacted_watch_count": 0,
 	}
 	if b.isStockEtcd {

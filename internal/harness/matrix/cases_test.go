@@ -41,7 +41,9 @@ func TestCasesAreValidAndCoverEveryFaultOnEveryRoleInEveryPhase(t *testing.T) {
 				}
 			}
 		}
-		for _, target := range []string{"old_leader", "old_follower", "new_leader", "new_follower", "mirror", "orchestrator"} {
+		for _, target := range []string{
+			"old_leader", "old_follower", "new_leader", "new_follower", "mirror", "orchestrator",
+		} {
 			for _, action := range []string{"kill", "pause", "partition"} {
 				if !covered[cell{phase, action, target, true}] || !covered[cell{phase, action, target, false}] {
 					t.Errorf("%s of %s in phase %s is missing at a point or at a random time", action, target, phase)

@@ -62,7 +62,8 @@ steps:
 limits: {max_write_latency_ms: 60000, max_compacted_watch_count: 0}
 `
 
-// v2Steps has its faults last: a slow machine may answer one with a forced rollback, after which a seed needs a discard.
+// v2Steps has its faults last: a slow machine may answer one with a forced rollback, after which a seed needs a
+// discard.
 const v2Steps = `
 steps:
   - action: seed

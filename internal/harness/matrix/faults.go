@@ -89,9 +89,9 @@ var pointsByPhase = map[Phase][]point{
 		newLocalPoint("orchestrator.sent.fence", orchestratorLeader),
 	},
 	PhasePromote: listHandoverPoints("promote", []string{oldLeader, oldFollower}, []string{newLeader, newFollower}),
-	PhaseSync:    {newSharedPoint(store.PointAwaitingRelease, newLeader, newFollower)},
-	PhaseRollback: append(listHandoverPoints("rollback", []string{newLeader, newFollower}, []string{oldLeader, oldFollower}),
-		newLocalPoint(orchestrator.PointMidMove, orchestratorLeader)),
+	PhaseSync:    {newSharedPoint(store.PointAwaitingVisibility, newLeader, newFollower)},
+	PhaseRollback: append(listHandoverPoints("rollback", []string{newLeader, newFollower},
+		[]string{oldLeader, oldFollower}), newLocalPoint(orchestrator.PointMidMove, orchestratorLeader)),
 	PhaseRetire: {
 		newSharedPoint("orchestrator.decided.retire", orchestratorLeader),
 		newLocalPoint(store.PointTransitionProposed, newLeader),

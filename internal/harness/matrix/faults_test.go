@@ -23,19 +23,24 @@ var matrixSeed = flag.Uint64("matrix-seed", 1, "seed that selects the generated 
 
 // speedRules are left to "cutover matrix", because their outcome depends on the machine.
 var speedRules = []history.Rule{
-	history.RuleWriteLatency, history.RuleP99WriteLatency, history.RuleReadLatency, history.RuleStaleness, history.RuleFaultLatency,
+	history.RuleWriteLatency, history.RuleP99WriteLatency, history.RuleReadLatency, history.RuleStaleness,
+	history.RuleFaultLatency,
 }
 
 const (
 	faultDurationMS = 4000
-	// maxStalledExpiryDelayMS is the expiry delay that no stall excuses: lease.MaxExpiryDelay, and the outage of one fault.
+	// maxStalledExpiryDelayMS is the expiry delay that no stall excuses: lease.MaxExpiryDelay, and the outage of one
+	// fault.
 	maxStalledExpiryDelayMS = 32_000
 )
 
-// isExpiryDelayedByStalls reports whether violation is of the expiry delay, and that is within its limit without the machine's stalls.
-// The limit of split-ownership, which is about the failover of locks, holds in spite of stalls.
-func isExpiryDelayedByStalls(t *testing.T, caseName string, report *bench.Report, violation history.Violation, stalls *testsupport.StallMeter) bool {
-	if violation.Rule != history.RuleLeaseExpiry || caseName == "split-ownership" || report.MaxLeaseExpiryDelayMS > maxStalledExpiryDelayMS {
+// isExpiryDelayedByStalls reports whether violation is of the expiry delay, and that is within its limit without the
+// machine's stalls. The limit of split-ownership, which is about the failover of locks, holds in spite of stalls.
+func isExpiryDelayedByStalls(
+	t *testing.T, caseName string, report *bench.Report, violation history.Violation, stalls *testsupport.StallMeter,
+) bool {
+	if violation.Rule != history.RuleLeaseExpiry || caseName == "split-ownership" ||
+		report.MaxLeaseExpiryDelayMS > maxStalledExpiryDelayMS {
 		return false
 	}
 	data, err := os.ReadFile(filepath.Join(report.Directory, bench.HistoryDirectory, "manifest.json"))
@@ -67,7 +72,8 @@ func TestSeededPartOfTheMatrix(t *testing.T) {
 	t.Logf("a failure keeps its files in %s", directory)
 	stalls := testsupport.StartStallMeter(t)
 	results, err := matrix.Run(t.Context(), cases, matrix.Options{
-		Binary: os.Args[0], Directory: directory, Scale: scale, Parallelism: max(1, runtime.GOMAXPROCS(0)/coresPerCase), Progress: t.Output(),
+		Binary: os.Args[0], Directory: directory, Scale: scale, Parallelism: max(1, runtime.GOMAXPROCS(0)/coresPerCase),
+		Progress: t.Output(),
 	})
 	testsupport.RequireNoError(t, err)
 	for _, result := range results {
@@ -76,9 +82,11 @@ func TestSeededPartOfTheMatrix(t *testing.T) {
 		if !report.InvariantsPassed {
 			t.Errorf("%s: %s", result.Name, result.Failure)
 		}
-		t.Logf("%s: %d leases expired, at most %v ms late", result.Name, report.ExpiredLeaseCount, report.MaxLeaseExpiryDelayMS)
+		t.Logf("%s: %d leases expired, at most %v ms late", result.Name, report.ExpiredLeaseCount,
+			report.MaxLeaseExpiryDelayMS)
 		for _, violation := range report.Violations {
-			if !slices.Contains(speedRules, violation.Rule) && !isExpiryDelayedByStalls(t, result.Name, report, violation, stalls) {
+			if !slices.Contains(speedRules, violation.Rule) &&
+				!isExpiryDelayedByStalls(t, result.Name, report, violation, stalls) {
 				t.Errorf("%s: %s: %s", result.Name, violation.Rule, violation.Message)
 			}
 		}

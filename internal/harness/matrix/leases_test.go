@@ -19,7 +19,9 @@ import (
 func runLeaseScenario(t *testing.T, path, scale string, prefix ...string) *bench.Report {
 	directory := t.TempDir()
 	reportPath := filepath.Join(directory, "report.json")
-	arguments := slices.Concat(prefix, []string{os.Args[0], "bench", "--scenario", path, "--scale", scale, "--dir", directory, "--report", reportPath})
+	arguments := slices.Concat(prefix, []string{
+		os.Args[0], "bench", "--scenario", path, "--scale", scale, "--dir", directory, "--report", reportPath,
+	})
 	output, err := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...).CombinedOutput()
 	t.Logf("%s\nerror: %v", output, err)
 	report, err := bench.LoadReport(reportPath)
@@ -31,22 +33,29 @@ func runLeaseScenario(t *testing.T, path, scale string, prefix ...string) *bench
 }
 
 func TestLateRenewalsOfOneGroupDelayNoOtherGroupsFailover(t *testing.T) {
-	if report := runLeaseScenario(t, filepath.Join(scenarioDirectory, "flow-late-renewals.yaml"), "0.05"); report.ExpiredLeaseCount == 0 {
+	if report := runLeaseScenario(t, filepath.Join(scenarioDirectory, "flow-late-renewals.yaml"),
+		"0.05"); report.ExpiredLeaseCount == 0 {
 		t.Error("no lease expired, so the run tested no failover")
 	}
 }
 
 func TestSaturatedClientNetworkLosesNoLease(t *testing.T) {
 	const ttlMS = 10_000
-	if output, err := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--net", "tc", "qdisc", "add", "dev", "lo", "root", "htb").CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), "unshare", "--map-root-user", "--net", "tc", "qdisc", "add",
+		"dev", "lo", "root", "htb").CombinedOutput(); err != nil {
 		testsupport.SkipUnsupported(t, "this machine cannot limit the network of a new namespace: %v: %s", err, output)
 	}
 	// Only a saturation that ends within the TTL plus lease.MaxExpiryDelay is certain to lose no lease.
 	scenario, err := os.ReadFile(filepath.Join(scenarioDirectory, "flow-saturated-network.yaml"))
 	testsupport.RequireNoError(t, err)
 	path := filepath.Join(t.TempDir(), "scenario.yaml")
-	testsupport.RequireNoError(t, os.WriteFile(path, []byte(strings.NewReplacer("duration_s: 45", "duration_s: 25", "duration_s: 50", "duration_s: 30").Replace(string(scenario))), 0o600))
-	if report := runLeaseScenario(t, path, "0.02", "unshare", "--map-root-user", "--net"); report.MaxWriteLatencyMS < ttlMS {
-		t.Errorf("the longest write took %v ms, expected a saturated network to delay one by more than the TTL of %d ms", report.MaxWriteLatencyMS, ttlMS)
+	testsupport.RequireNoError(t,
+		os.WriteFile(path,
+			[]byte(strings.NewReplacer("duration_s: 45", "duration_s: 25", "duration_s: 50",
+				"duration_s: 30").Replace(string(scenario))), 0o600))
+	if report := runLeaseScenario(t, path, "0.02", "unshare", "--map-root-user",
+		"--net"); report.MaxWriteLatencyMS < ttlMS {
+		t.Errorf("the longest write took %v ms, "+
+			"expected a saturated network to delay one by more than the TTL of %d ms", report.MaxWriteLatencyMS, ttlMS)
 	}
 }

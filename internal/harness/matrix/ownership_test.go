@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,6 +20,7 @@ import (
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -46,7 +46,8 @@ type contender struct {
 func (c *contender) attemptTakeover(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	connection, err := wire.DialSession(ctx, c.Version, c.Endpoints[rand.IntN(len(c.Endpoints))], kv.Hello{Client: 1}, nil)
+	connection, err := wire.DialSession(ctx, c.Version, c.Endpoints[rand.IntN(len(c.Endpoints))], kv.Hello{Client: 1},
+		nil)
 	if err != nil {
 		return err
 	}
@@ -73,22 +74,17 @@ func (c *contender) attemptTakeover(ctx context.Context) error {
 }
 
 func TestLeaseAndLockAreRefusedThroughBothClustersInEveryPhase(t *testing.T) {
-	testsupport.SkipIfShort(t)
 	ctx := t.Context()
-	bed, err := testbed.Start(testbed.Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: holders},
-		func(err error) { t.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(t, err)
-	defer bed.Close()
-	monitor := testbed.StartMonitor(bed.Plan, nil)
-	defer monitor.Close()
-	testsupport.RequireNoError(t, monitor.WaitUntilReady(ctx))
+	bed := testsite.Start(t, testbed.Config{Groups: holders})
+	monitor := testsite.StartMonitor(t, bed, nil)
 	site := bed.Plan.Sites[0]
 	source, target := &contender{Cluster: site.Source}, &contender{Cluster: site.Target}
 
 	var leases []*client.Lease
 	for index, name := range holders {
 		holder, err := client.New(ctx, client.Config{Group: name, Clusters: []client.Cluster{
-			{Protocol: source.Version.String(), Endpoints: source.Endpoints}, {Protocol: target.Version.String(), Endpoints: target.Endpoints},
+			{Protocol: source.Version.String(), Endpoints: source.Endpoints},
+			{Protocol: target.Version.String(), Endpoints: target.Endpoints},
 		}})
 		testsupport.RequireNoError(t, err)
 		defer holder.Close()
@@ -109,7 +105,8 @@ func TestLeaseAndLockAreRefusedThroughBothClustersInEveryPhase(t *testing.T) {
 		c.lease = spareLease.GetID()
 		contending.Go(func() {
 			for ; contendCtx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-				// stopContenders cancels no attempt, because a cancelled grant could still take effect after the revocations.
+				// stopContenders cancels no attempt, because a cancelled grant could still take effect after the
+				// revocations.
 				if err := c.attemptTakeover(ctx); err == nil {
 					c.refusalCount.Add(1)
 				} else if errors.Is(err, errAcquired) {
@@ -136,7 +133,8 @@ func TestLeaseAndLockAreRefusedThroughBothClustersInEveryPhase(t *testing.T) {
 		t.Helper()
 		action, group, _ := strings.Cut(text, " ")
 		testsupport.RequireNoError(t, testbed.WaitUntil(ctx, waitTimeout, func(ctx context.Context) error {
-			_, err := monitor.Orchestrator.RunStep(ctx, site.Name, core.Step{Action: core.Action(action), Group: group}, nil)
+			_, err := monitor.Orchestrator.RunStep(ctx, site.Name, core.Step{Action: core.Action(action), Group: group},
+				nil)
 			return err
 		}))
 		waitForRefusals(text, contenders...)

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -22,6 +21,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -64,12 +64,13 @@ func (s *restoreSite) startWatches(start kv.Revision) map[string]revisionReader 
 		},
 		"stock": func() (revisions []kv.Revision, err error) {
 			response := <-responses
-			// A server with an outage sends a resume point before it ends the stream. One past a jump would hide the lost writes,
-			// and one below the cursor would repeat events.
+			// A server with an outage sends a resume point before it ends the stream. One past a revision bump would
+			// hide the lost writes, and one below the cursor would repeat events.
 			for ; response.IsProgressNotify(); response = <-responses {
 				revision := kv.Revision(response.Header.Revision)
 				if revision < stockCursor || revision > s.maxResumePoint {
-					s.t.Fatalf("the stock watch got resume point %d, expected from its cursor %d to %d, the revision before the restore", revision, stockCursor, s.maxResumePoint)
+					s.t.Fatalf("the stock watch got resume point %d, expected from its cursor %d to %d, the "+
+						"revision before the restore", revision, stockCursor, s.maxResumePoint)
 				}
 				stockCursor = revision
 			}
@@ -100,7 +101,8 @@ func (s *restoreSite) requireEvents(watches map[string]revisionReader, expected 
 	}
 }
 
-// writeUnderLock puts watchedKey count times from a new client that holds a lock, and returns the fencing token and the revisions.
+// writeUnderLock puts watchedKey count times from a new client that holds a lock, and returns the fencing token and the
+// revisions.
 func (s *restoreSite) writeUnderLock(count int) (token kv.Revision, revisions []kv.Revision) {
 	writer, err := client.New(s.ctx, s.config)
 	testsupport.RequireNoError(s.t, err)
@@ -123,10 +125,7 @@ func (s *restoreSite) writeUnderLock(count int) (token kv.Revision, revisions []
 func startRestoreSite(t *testing.T, steps ...core.Step) *restoreSite {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*waitTimeout)
 	t.Cleanup(cancel)
-	bed, err := testbed.Start(testbed.Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: holders},
-		func(err error) { t.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(t, err)
-	t.Cleanup(func() { _ = bed.Close() })
+	bed := testsite.Start(t, testbed.Config{Groups: holders})
 	s := &restoreSite{Site: bed.Plan.Sites[0], t: t, ctx: ctx, bed: bed, monitor: testbed.StartMonitor(bed.Plan, nil)}
 	t.Cleanup(s.monitor.Close)
 	testsupport.RequireNoError(t, s.monitor.WaitUntilReady(ctx))
@@ -146,7 +145,8 @@ func (s *restoreSite) completeSteps(steps ...core.Step) {
 func (s *restoreSite) connectClients(stockEndpoints []string, clusters ...plan.Cluster) {
 	s.config = client.Config{Group: holders[0]}
 	for _, cluster := range clusters {
-		s.config.Clusters = append(s.config.Clusters, client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints})
+		s.config.Clusters = append(s.config.Clusters,
+			client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints})
 	}
 	var err error
 	s.library, err = client.New(s.ctx, s.config)
@@ -167,7 +167,7 @@ func (s *restoreSite) checkRestore(kept, lost []kv.Revision, restore func()) []k
 	s.requireEvents(running, slices.Concat(kept, lost))
 	restore()
 
-	// Without a jump, these writes would pass the last lost revision.
+	// Without a revision bump, these writes would pass the last lost revision.
 	token, written := s.writeUnderLock(2 * len(lost))
 	if token <= lastLost {
 		s.t.Fatalf("the fencing token after the restore is %d, but revision %d was assigned before it", token, lastLost)
@@ -175,14 +175,16 @@ func (s *restoreSite) checkRestore(kept, lost []kv.Revision, restore func()) []k
 	for _, watches := range []map[string]revisionReader{running, s.startWatches(lastLost + 1)} {
 		for name, readRevisions := range watches {
 			if revisions, err := readRevisions(); !errors.Is(err, kv.ErrCompacted) {
-				s.t.Fatalf("the %s watch with a lost cursor returned %v and error %v, expected a compacted error", name, revisions, err)
+				s.t.Fatalf("the %s watch with a lost cursor returned %v and error %v, expected a compacted error", name,
+					revisions, err)
 			}
 		}
 	}
-	if _, _, err := s.library.Range(s.ctx, kv.SingleKey(watchedKey), client.AtRevision(lastLost)); !errors.Is(err, kv.ErrCompacted) {
+	if _, _, err := s.library.Range(s.ctx, kv.SingleKey(watchedKey), client.AtRevision(lastLost)); !errors.Is(err,
+		kv.ErrCompacted) {
 		s.t.Fatalf("a read at lost revision %d returned error %v, expected a compacted error", lastLost, err)
 	}
-	// Later watches have no lost cursor, so a resume point may follow the jump.
+	// Later watches have no lost cursor, so a resume point may follow the revision bump.
 	s.maxResumePoint = math.MaxInt64
 	s.requireEvents(s.startWatches(kept[0]), slices.Concat(kept, written))
 	return written
@@ -211,7 +213,8 @@ func TestRestoredSolePrimaryReusesNoRevisionAndEndsWatches(t *testing.T) {
 		s.checkRestore(kept, s.checkRestore(kept, lost, restore), restore)
 	})
 	t.Run("target after the retire", func(t *testing.T) {
-		s := startRestoreSite(t, stepSeed, stepMoveAll, core.Step{Action: core.ActionPromote}, core.Step{Action: core.ActionRetire})
+		s := startRestoreSite(t, stepSeed, stepMoveAll, core.Step{Action: core.ActionPromote},
+			core.Step{Action: core.ActionRetire})
 		s.bed.Select(0, testbed.RoleSource, testbed.RoleOrchestrator).Terminate()
 		s.connectClients(s.ListGateways(), s.Target)
 		s.checkRestore(s.takeBackup(testbed.RoleTarget))
@@ -225,7 +228,9 @@ func TestRestoredSolePrimaryReusesNoRevisionAndEndsWatches(t *testing.T) {
 			restartTarget = s.bed.Select(0, testbed.RoleTarget).Kill()
 			time.Sleep(3 * time.Second) // The orchestrator logs the primary's position every second.
 			restore()
-			s.completeSteps(core.Step{Action: core.ActionRecover, Primary: s.Source.Name, Destroyed: s.Target.Name, LongestTTL: lockTTL})
+			s.completeSteps(core.Step{
+				Action: core.ActionRecover, Primary: s.Source.Name, Destroyed: s.Target.Name, LongestTTL: lockTTL,
+			})
 		})
 		restartTarget()
 
@@ -242,7 +247,8 @@ func TestRestoredSolePrimaryReusesNoRevisionAndEndsWatches(t *testing.T) {
 			return nil
 		}))
 		if discarded.First <= kept[1] || discarded.First > lost[0] || discarded.Last < lost[len(lost)-1] {
-			t.Fatalf("the refusal names revisions %s, expected a range after %v that includes %v", discarded, kept, lost)
+			t.Fatalf("the refusal names revisions %s, expected a range after %v that includes %v", discarded, kept,
+				lost)
 		}
 		s.completeSteps(core.Step{Action: core.ActionRecover, Discard: discarded}, stepSeed, stepMoveAll)
 		s.requireEvents(s.startWatches(kept[0]), slices.Concat(kept, written))

@@ -45,7 +45,8 @@ func (r Result) formatLine() string {
 	if r.Failure != "" {
 		verdict = "FAILED: " + r.Failure
 	}
-	return fmt.Sprintf("%-22s write %5s ms, read %5s ms, staleness %5s ms: %s", r.Name, formatWait(r.WriteMS), formatWait(r.ReadMS), formatWait(r.StalenessMS), verdict)
+	return fmt.Sprintf("%-22s write %5s ms, read %5s ms, staleness %5s ms: %s", r.Name, formatWait(r.WriteMS),
+		formatWait(r.ReadMS), formatWait(r.StalenessMS), verdict)
 }
 
 func formatWait(milliseconds float64) string {
@@ -70,7 +71,8 @@ func WriteSummary(output io.Writer, results []Result) error {
 		}
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nACTION\tTARGET\tFAULTS\tLONGEST WRITE, MEDIAN MS\tLONGEST WRITE MS\tLONGEST READ MS\tSTALENESS MS")
+	fmt.Fprintln(table,
+		"\nACTION\tTARGET\tFAULTS\tLONGEST WRITE, MEDIAN MS\tLONGEST WRITE MS\tLONGEST READ MS\tSTALENESS MS")
 	for _, key := range slices.SortedFunc(maps.Keys(waitsByRow), func(a, b row) int {
 		return cmp.Or(cmp.Compare(a.action, b.action), cmp.Compare(a.target, b.target))
 	}) {
@@ -81,7 +83,8 @@ func WriteSummary(output io.Writer, results []Result) error {
 			longest = Waits{w.WriteMS, max(longest.ReadMS, w.ReadMS), max(longest.StalenessMS, w.StalenessMS)}
 		}
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s\t%s\t%s\n", key.action, key.target, len(waits),
-			formatWait(waits[len(waits)/2].WriteMS), formatWait(longest.WriteMS), formatWait(longest.ReadMS), formatWait(longest.StalenessMS))
+			formatWait(waits[len(waits)/2].WriteMS), formatWait(longest.WriteMS), formatWait(longest.ReadMS),
+			formatWait(longest.StalenessMS))
 	}
 	fmt.Fprintf(table, "\n%d of %d cases passed\n", len(results)-len(failedNames), len(results))
 	if err := table.Flush(); err != nil || len(failedNames) == 0 {

@@ -31,7 +31,8 @@ func resolveAlias(node *yaml.Node) *yaml.Node {
 // listPairs returns the key and value nodes of a mapping in file order. An
 // explicit key overrides a merged one.
 func listPairs(mapping *yaml.Node) [][2]*yaml.Node {
-	if mapping = resolveAlias(mapping); mapping == nil || mapping.Kind != yaml.MappingNode {
+	mapping = resolveAlias(mapping)
+	if mapping == nil || mapping.Kind != yaml.MappingNode {
 		return nil
 	}
 	var pairs [][2]*yaml.Node
@@ -89,7 +90,9 @@ func (c cursor) getItems() []cursor {
 	}
 	var items []cursor
 	for index, node := range c.node.Content {
-		item := cursor{node: resolveAlias(node), line: node.Line, path: fmt.Sprintf("%s[%d]", c.path, index), problems: c.problems}
+		item := cursor{
+			node: resolveAlias(node), line: node.Line, path: fmt.Sprintf("%s[%d]", c.path, index), problems: c.problems,
+		}
 		if item.checkPresent() {
 			items = append(items, item)
 		}
@@ -102,7 +105,8 @@ func (c cursor) isPresent() bool { return c.node != nil && c.node.ShortTag() != 
 // check records an error unless condition holds, and returns condition.
 func (c cursor) check(condition bool, format string, arguments ...any) bool {
 	if !condition {
-		*c.problems = append(*c.problems, fmt.Errorf("line %d: %s %s", c.line, c.path, fmt.Sprintf(format, arguments...)))
+		*c.problems = append(*c.problems,
+			fmt.Errorf("line %d: %s %s", c.line, c.path, fmt.Sprintf(format, arguments...)))
 	}
 	return condition
 }

@@ -83,7 +83,8 @@ func describeDecodeError(err error) error {
 	}
 	var problems []error
 	for _, message := range typeError.Errors {
-		problems = append(problems, errors.New(unknownFieldPattern.ReplaceAllString(message, `unknown field "$1" in $2`)))
+		problems = append(problems,
+			errors.New(unknownFieldPattern.ReplaceAllString(message, `unknown field "$1" in $2`)))
 	}
 	return errors.Join(problems...)
 }
@@ -111,7 +112,9 @@ func (o *Offset) UnmarshalYAML(node *yaml.Node) error {
 		return nil
 	}
 	if node.Decode(&o.Min) != nil {
-		return &yaml.TypeError{Errors: []string{fmt.Sprintf("line %d: offset_s must be a number or [min, max]", node.Line)}}
+		return &yaml.TypeError{
+			Errors: []string{fmt.Sprintf("line %d: offset_s must be a number or [min, max]", node.Line)},
+		}
 	}
 	o.Max = o.Min
 	return nil

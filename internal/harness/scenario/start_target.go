@@ -4,7 +4,8 @@ import "slices"
 
 // deferredTargets are the event targets whose processes a start_target step starts.
 var deferredTargets = []string{
-	TargetNewLeader, TargetNewFollower, TargetNewCluster, TargetOrchestrator, TargetOrchestratorCluster, TargetMirror, TargetClusterLink,
+	TargetNewLeader, TargetNewFollower, TargetNewCluster, TargetOrchestrator, TargetOrchestratorCluster, TargetMirror,
+	TargetClusterLink,
 }
 
 // DefersTarget reports whether the target, the bridges and the orchestrators start only in a start_target step.
@@ -21,16 +22,20 @@ func (s *Scenario) checkStartTarget(steps cursor) {
 	for index, at := range slices.Backward(steps.getItems()) {
 		step := &s.Steps[index]
 		if index >= startIndex {
-			at.check(index == startIndex || step.Action != StepStartTarget, "repeats start_target, which steps[%d] has", startIndex)
+			at.check(index == startIndex || step.Action != StepStartTarget, "repeats start_target, which steps[%d] has",
+				startIndex)
 			continue
 		}
-		at.check(!slices.Contains(commandActions, step.Action), "is %s, which needs the orchestrators, but they start only in steps[%d] (start_target)", step.Action, startIndex)
+		at.check(!slices.Contains(commandActions, step.Action),
+			"is %s, which needs the orchestrators, but they start only in steps[%d] (start_target)", step.Action,
+			startIndex)
 		timeUntilStart += step.Duration
 		for eventIndex, eventAt := range at.getField("events").getItems() {
 			event := &step.Events[eventIndex]
 			for _, target := range slices.Compact([]string{event.Target, event.AtPointTarget}) {
 				eventAt.check(!slices.Contains(deferredTargets, target) || event.Offset.Min > timeUntilStart,
-					"needs %s, which does not run until steps[%d] (start_target), %v s after this step begins; move the event to that step or a later one",
+					"needs %s, which does not run until steps[%d] (start_target), %v s after this step begins; move "+
+						"the event to that step or a later one",
 					target, startIndex, timeUntilStart)
 			}
 		}

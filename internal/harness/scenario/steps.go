@@ -30,7 +30,9 @@ const (
 )
 
 // commandActions are the steps that an orchestrator executes.
-var commandActions = []StepAction{StepSeed, StepVerify, StepCutover, StepPromote, StepRollback, StepRetire, StepPause, StepResume, StepRecover}
+var commandActions = []StepAction{
+	StepSeed, StepVerify, StepCutover, StepPromote, StepRollback, StepRetire, StepPause, StepResume, StepRecover,
+}
 
 // AllGroups is the step target that selects every group.
 const AllGroups = "all"
@@ -145,7 +147,8 @@ func (s *Scenario) HasEvent(matches func(Event) bool) bool {
 	return slices.ContainsFunc(s.Steps, func(step Step) bool { return slices.ContainsFunc(step.Events, matches) })
 }
 
-// GetOverloadMultiplier returns the highest rate multiplier of the bursts with overload on group, and whether there is one.
+// GetOverloadMultiplier returns the highest rate multiplier of the bursts with overload on group, and whether there is
+// one.
 func (s *Scenario) GetOverloadMultiplier(group string) (multiplier float64, found bool) {
 	for _, step := range s.Steps {
 		for _, event := range step.Events {

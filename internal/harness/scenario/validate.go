@@ -22,7 +22,8 @@ const (
 func (s *Scenario) validate(root cursor) {
 	siteCount := root.getField("site_count")
 	setDefault(siteCount, &s.SiteCount, 1)
-	siteCount.check(s.SiteCount >= 1 && s.SiteCount <= maxSiteCount, "must be from 1 to %d, got %d", maxSiteCount, s.SiteCount)
+	siteCount.check(s.SiteCount >= 1 && s.SiteCount <= maxSiteCount, "must be from 1 to %d, got %d", maxSiteCount,
+		s.SiteCount)
 	err := s.checkGatewayCount()
 	root.getField("gateway_count").check(err == nil, "%v", err)
 	root.getField("compaction_interval_s").checkNotNegative(float64(s.CompactionInterval))
@@ -62,8 +63,10 @@ func (s *Scenario) validate(root cursor) {
 	if s.IsStockEtcd {
 		s.checkStockEtcd(root)
 	}
-	root.getField("plan").getField("promote_first").checkUnused(!s.Plan.PromoteFirst, "a scenario, whose steps set the order")
-	root.getField("plan").getField("bake_time").checkUnused(s.Plan.BakeTime == nil || *s.Plan.BakeTime == 0, "a scenario, which has wait steps instead")
+	root.getField("plan").getField("promote_first").checkUnused(!s.Plan.PromoteFirst,
+		"a scenario, whose steps set the order")
+	root.getField("plan").getField("bake_time").checkUnused(s.Plan.BakeTime == nil ||
+		*s.Plan.BakeTime == 0, "a scenario, which has wait steps instead")
 	err = s.Plan.Validate()
 	root.getField("plan").check(err == nil, "is invalid: %v", err)
 	s.Limits.validate(root.getField("limits"))
@@ -86,7 +89,8 @@ func (k *Keyspace) validate(at cursor) {
 	setDefault(valueBytes, &k.ValueBytes, map[Count]float64{16: 1})
 	totalWeight := 0.0
 	for _, size := range slices.Sorted(maps.Keys(k.ValueBytes)) {
-		valueBytes.check(size <= kv.MaxRequestBytes, "has size %d, above the request limit of %d bytes", size, kv.MaxRequestBytes)
+		valueBytes.check(size <= kv.MaxRequestBytes, "has size %d, above the request limit of %d bytes", size,
+			kv.MaxRequestBytes)
 		valueBytes.checkNotNegative(k.ValueBytes[size])
 		totalWeight += k.ValueBytes[size]
 	}
@@ -149,7 +153,8 @@ func (s *Scenario) validateOperation(at cursor, operation *Operation, group *Gro
 	setDefault(batchSize, &operation.BatchSize, 1)
 	if kind == Range || kind == Put || kind == Delete {
 		batchSize.check(operation.BatchSize >= 1, "must be at least 1")
-		batchSize.check(kind == Range || operation.BatchSize <= maxWriteBatchSize, "must be at most %d for a write", maxWriteBatchSize)
+		batchSize.check(kind == Range || operation.BatchSize <= maxWriteBatchSize, "must be at most %d for a write",
+			maxWriteBatchSize)
 	} else {
 		batchSize.checkUnused(operation.BatchSize == 1, kind)
 	}
@@ -169,7 +174,8 @@ func (s *Scenario) validateStep(at cursor, step *Step) {
 		s.validateEvent(item, &step.Events[i])
 	}
 	action := step.Action
-	if !checkOneOf(at.getField("action"), action, append([]StepAction{StepWait, StepStartTarget, StepBackup, StepRestore}, commandActions...)...) {
+	if !checkOneOf(at.getField("action"), action,
+		append([]StepAction{StepWait, StepStartTarget, StepBackup, StepRestore}, commandActions...)...) {
 		return
 	}
 	if target := at.getField("target"); action == StepCutover || action == StepRollback {
@@ -187,7 +193,9 @@ func (s *Scenario) validateStep(at cursor, step *Step) {
 	at.getField("keep_processes").checkUnused(!step.KeepProcesses || action == StepRetire, action)
 	at.getField("expect_refusal").checkUnused(!step.ExpectRefusal || slices.Contains(commandActions, action), action)
 	if action == StepRestore || action == StepRecover {
-		hasLeases := slices.ContainsFunc(slices.Collect(maps.Values(s.Groups)), func(g *Group) bool { return g != nil && len(g.Leases) > 0 })
+		hasLeases := slices.ContainsFunc(slices.Collect(maps.Values(s.Groups)), func(g *Group) bool {
+			return g != nil && len(g.Leases) > 0
+		})
 		at.check(!hasLeases, "is a %s, which revokes every lease, but a group has leases", action)
 		at.check(s.SiteCount == 1, "is a %s, which needs site_count 1, got %d", action, s.SiteCount)
 	}
@@ -211,8 +219,11 @@ func (s *Scenario) checkBackups(steps cursor) {
 	for stepIndex, step := range steps.getItems() {
 		events := s.Steps[stepIndex].Events
 		for index, at := range step.getField("events").getItems() {
-			hasBackup := slices.ContainsFunc(earlier, func(other Event) bool { return other.Action == EventBackup && other.Target == events[index].Target })
-			at.check(events[index].Action != EventRestoreBackup || hasBackup, "restores %s, but no earlier step has a backup event with that target", events[index].Target)
+			hasBackup := slices.ContainsFunc(earlier, func(other Event) bool {
+				return other.Action == EventBackup && other.Target == events[index].Target
+			})
+			at.check(events[index].Action != EventRestoreBackup ||
+				hasBackup, "restores %s, but no earlier step has a backup event with that target", events[index].Target)
 		}
 		earlier = append(earlier, events...)
 	}
@@ -242,7 +253,8 @@ func (s *Scenario) validateEvent(at cursor, event *Event) {
 	action := event.Action
 	if !checkOneOf(at.getField("action"), action, EventBurst, EventKill, EventPause, EventPartition, EventDelay,
 		EventStop,
-		EventLimitCPU, EventLimitNetwork, EventCompact, EventDestroy, EventWipe, EventRestoreOldDisk, EventCorruptDisk, EventBackup, EventRestoreBackup) {
+		EventLimitCPU, EventLimitNetwork, EventCompact, EventDestroy, EventWipe, EventRestoreOldDisk, EventCorruptDisk,
+		EventBackup, EventRestoreBackup) {
 		return
 	}
 	if target := at.getField("target"); action == EventCompact || action == EventLimitNetwork {
@@ -255,7 +267,8 @@ func (s *Scenario) validateEvent(at cursor, event *Event) {
 	offset.check(event.Offset.Min >= 0 && event.Offset.Min <= event.Offset.Max && event.Offset.Max <= maxNumber,
 		"must satisfy 0 <= min <= max <= %g, got [%v, %v]", maxNumber, event.Offset.Min, event.Offset.Max)
 
-	if duration := at.getField("duration_s"); action == EventCompact || action == EventDestroy || action == EventBackup {
+	if duration := at.getField("duration_s"); action == EventCompact || action == EventDestroy ||
+		action == EventBackup {
 		duration.checkUnused(event.Duration == 0, action)
 	} else if duration.checkPresent() {
 		duration.checkNotNegative(float64(event.Duration))
@@ -288,7 +301,8 @@ func (s *Scenario) validateEvent(at cursor, event *Event) {
 	at.getField("overload").checkUnused(!event.Overload || action == EventBurst, action)
 	pointTarget := at.getField("at_point_target")
 	if point := at.getField("at_point"); point.isPresent() {
-		point.check(event.AtPoint != "" && !strings.ContainsFunc(event.AtPoint, unicode.IsSpace), "must be a name without spaces")
+		point.check(event.AtPoint != "" && !strings.ContainsFunc(event.AtPoint, unicode.IsSpace),
+			"must be a name without spaces")
 		offset.checkUnused(event.Offset == Offset{}, "an event with at_point")
 		if slices.Contains(processTargets, event.Target) && !pointTarget.isPresent() {
 			event.AtPointTarget = event.Target
@@ -316,7 +330,9 @@ func (l *Limits) validate(at cursor) {
 	checkLimit("max_staleness_ms", l.MaxStalenessMS)
 	checkLimit("max_fault_latency_ms", l.MaxFaultLatencyMS)
 	checkLimit("max_lease_expiry_delay_ms", l.MaxLeaseExpiryDelayMS)
-	if field := at.getField("max_compacted_watch_count"); field.isPresent() {
-		field.check(field.node.Decode(new(Count)) == nil, "must be a whole number from 0 to %d", maxCount)
+	for _, name := range []string{"max_compacted_watch_count", "max_failed_write_count"} {
+		if field := at.getField(name); field.isPresent() {
+			field.check(field.node.Decode(new(Count)) == nil, "must be a whole number from 0 to %d", maxCount)
+		}
 	}
 }

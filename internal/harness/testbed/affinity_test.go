@@ -23,7 +23,8 @@ func TestCoreLimitsOverlapAndSurviveARestart(t *testing.T) {
 	expectCoreCount := func(expected int) {
 		t.Helper()
 		var actual unix.CPUSet
-		if err := unix.SchedGetaffinity(process.child.command.Process.Pid, &actual); err != nil || actual.Count() != expected {
+		if err := unix.SchedGetaffinity(process.child.command.Process.Pid, &actual); err != nil ||
+			actual.Count() != expected {
 			t.Errorf("the process has %d cores, expected %d; error: %v", actual.Count(), expected, err)
 		}
 	}

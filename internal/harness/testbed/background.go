@@ -119,7 +119,8 @@ func StartInBackground(ctx context.Context, config Config) (migration *plan.Plan
 		return nil, 0, err
 	}
 	if config.TLS && migration.Certs == "" {
-		return nil, 0, fmt.Errorf("%s holds a topology without TLS; use another directory for one with TLS", config.Directory)
+		return nil, 0,
+			fmt.Errorf("%s holds a topology without TLS; use another directory for one with TLS", config.Directory)
 	}
 
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -223,7 +224,8 @@ func killProcesses(processes []backgroundProcess) (int, error) {
 	for _, process := range killed {
 		for !process.hasExited() {
 			if time.Now().After(deadline) {
-				return len(killed), fmt.Errorf("%s (pid %d) has not exited %v after SIGKILL", process.Name, process.PID, exitTimeout)
+				return len(killed),
+					fmt.Errorf("%s (pid %d) has not exited %v after SIGKILL", process.Name, process.PID, exitTimeout)
 			}
 			time.Sleep(5 * time.Millisecond)
 		}

@@ -74,7 +74,8 @@ func StartChild(binary string, arguments []string, logPath string, readOutput fu
 // wake-ups; see journal/full-scale.md. A GOMAXPROCS in this process's environment overrides it.
 func getEnvironment() []string {
 	coreCount := runtime.GOMAXPROCS(0)
-	return append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(coreCount/6, min(coreCount/4, 4), min(coreCount, 2)))}, os.Environ()...)
+	return append([]string{fmt.Sprintf("GOMAXPROCS=%d", max(coreCount/6, min(coreCount/4, 4), min(coreCount, 2)))},
+		os.Environ()...)
 }
 
 func openLog(path string) (*os.File, error) {

@@ -34,7 +34,9 @@ func (p EtcdPrograms) findPaths() (_ EtcdPrograms, err error) {
 			*path, err = filepath.Abs(*path)
 		}
 		if err != nil {
-			return p, fmt.Errorf("%w; install etcd and etcdutl, or name them with --source-etcd, --target-etcd and --etcdutl", err)
+			return p,
+				fmt.Errorf("%w; install etcd and etcdutl, or name them with --source-etcd, --target-etcd and --etcdutl",
+					err)
 		}
 	}
 	return p, nil

@@ -25,7 +25,8 @@ func initializeSources(ctx context.Context, migration *plan.Plan) error {
 		if site.IsEtcd() {
 			continue
 		}
-		_, err := cluster.Initialize(attemptCtx, cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
+		_, err := cluster.Initialize(attemptCtx,
+			cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}

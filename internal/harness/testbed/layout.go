@@ -181,7 +181,9 @@ func (l *layout) addSite(siteIndex int, config Config) {
 
 func getGatewayName(index int) string { return fmt.Sprintf("gateway-%d", index+1) }
 
-func (l *layout) addCluster(siteName string, siteIndex int, role Role, version codec.Format, nodeCount int) plan.Cluster {
+func (l *layout) addCluster(
+	siteName string, siteIndex int, role Role, version codec.Format, nodeCount int,
+) plan.Cluster {
 	endpoints := l.addRaftGroup(siteName+"-"+string(role), role, siteIndex, nodeCount,
 		"node", "--version", version.String(), "--cluster", string(role))
 	return plan.Cluster{Name: kv.ClusterName(role), Version: version, Endpoints: endpoints}
@@ -199,7 +201,8 @@ func (l *layout) addRaftGroup(namePrefix string, role Role, siteIndex, count int
 		dataDirectory := filepath.Join(l.directory, DataDirectory, name)
 		l.addSpec(Spec{Name: name, Role: role, SiteIndex: siteIndex, DataDirectory: dataDirectory},
 			append(command[:len(command):len(command)],
-				"--name", name, "--listen", endpoints[index], "--peers", strings.Join(peers, ","), "--data-dir", dataDirectory)...)
+				"--name", name, "--listen", endpoints[index], "--peers", strings.Join(peers, ","), "--data-dir",
+				dataDirectory)...)
 	}
 	return endpoints
 }
@@ -223,7 +226,8 @@ func (l *layout) issueCertificates() error {
 		spec := &l.specs[index]
 		site := l.plan.Sites[spec.SiteIndex]
 		identities := map[Role]security.Identity{
-			RoleOrchestrator: certs.Orchestrator, RoleSource: certs.GetNode(site.Name, site.Source), RoleTarget: certs.GetNode(site.Name, site.Target),
+			RoleOrchestrator: certs.Orchestrator, RoleSource: certs.GetNode(site.Name, site.Source),
+			RoleTarget: certs.GetNode(site.Name, site.Target),
 		}
 		if identity, found := identities[spec.Role]; found && spec.Etcd == nil {
 			spec.Arguments = append(spec.Arguments, "--identity", certs.GetDirectory(root, identity))
@@ -243,7 +247,9 @@ func (l *layout) writeFiles() error {
 	}
 	l.plan = *loaded
 	site := l.plan.Sites[0]
-	endpoints := map[string][]string{"source": site.Source.Endpoints, "target": site.Target.Endpoints, "gateway": site.ListGateways()}
+	endpoints := map[string][]string{
+		"source": site.Source.Endpoints, "target": site.Target.Endpoints, "gateway": site.ListGateways(),
+	}
 	if err := writeJSON(filepath.Join(l.directory, EndpointsFile), endpoints); err != nil {
 		return err
 	}

@@ -90,7 +90,8 @@ func (o *operator) restoreStandby(ctx context.Context, siteIndex int, instructio
 	defer os.RemoveAll(directory)
 	path := filepath.Join(directory, "snapshot.db")
 	output, err := runProgram(ctx, o.binary, "snapshot", "--plan", filepath.Join(o.directory, PlanFile), "--site",
-		siteName, "--json", "--destroyed", string(instruction.Cluster), path) // A standby that answers is still checked.
+		// A standby that answers is still checked.
+		siteName, "--json", "--destroyed", string(instruction.Cluster), "--accept-older-standby", path)
 	if err != nil {
 		return err
 	}

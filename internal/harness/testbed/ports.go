@@ -11,7 +11,8 @@ const (
 	firstPort     = 8192
 	portBlockSize = 64
 	portBlocks    = (1<<16 - firstPort) / portBlockSize
-	// The ephemeral range is left out, so an outgoing connection cannot take the port of a process that is being restarted.
+	// The ephemeral range is left out, so an outgoing connection cannot take the port of a process that is being
+	// restarted.
 	ephemeralRangePath = "/proc/sys/net/ipv4/ip_local_port_range"
 )
 
@@ -52,7 +53,8 @@ func (a *portAllocator) reserveAddresses(count int) error {
 		}
 		a.tryBlock(base)
 	}
-	return fmt.Errorf("fewer than %d loopback ports are free from %d up and outside the range in %s", count, firstPort, ephemeralRangePath)
+	return fmt.Errorf("fewer than %d loopback ports are free from %d up and outside the range in %s", count, firstPort,
+		ephemeralRangePath)
 }
 
 func (a *portAllocator) tryBlock(base int) {

@@ -131,7 +131,9 @@ func (p *Process) sendNetworkFaults() {
 	}
 	for _, class := range []fault.Class{fault.ClassClient, fault.ClassPeer, fault.ClassLink, fault.ClassControl} {
 		own := p.network[class]
-		p.sendCommand(fault.Command{Class: class, Partition: new(all.partitionCount+own.partitionCount > 0), Delay: new(all.delay + own.delay)})
+		p.sendCommand(fault.Command{
+			Class: class, Partition: new(all.partitionCount+own.partitionCount > 0), Delay: new(all.delay + own.delay),
+		})
 	}
 }
 
@@ -147,7 +149,8 @@ func (p *Process) getUsageLocked() Usage {
 		return Usage{CPUTime: p.endedUsage.CPUTime, PeakMemoryBytes: p.endedUsage.PeakMemoryBytes}
 	}
 	usage := p.child.GetUsage()
-	usage.CPUTime, usage.PeakMemoryBytes = p.endedUsage.CPUTime+usage.CPUTime, max(p.endedUsage.PeakMemoryBytes, usage.PeakMemoryBytes)
+	usage.CPUTime, usage.PeakMemoryBytes = p.endedUsage.CPUTime+usage.CPUTime,
+		max(p.endedUsage.PeakMemoryBytes, usage.PeakMemoryBytes)
 	return usage
 }
 
@@ -301,7 +304,9 @@ func (processes Processes) Delay(class fault.Class, delay time.Duration) (heal f
 func (processes Processes) addNetworkFault(class fault.Class, partitionCount int, delay time.Duration) {
 	processes.updateAll(func(p *Process) {
 		current := p.network[class]
-		p.network[class] = networkFault{partitionCount: current.partitionCount + partitionCount, delay: current.delay + delay}
+		p.network[class] = networkFault{
+			partitionCount: current.partitionCount + partitionCount, delay: current.delay + delay,
+		}
 		p.sendNetworkFaults()
 	})
 }
@@ -312,7 +317,8 @@ func (p *Process) waitUntilStopped() {
 	p.mutex.Lock()
 	child := p.child
 	p.mutex.Unlock()
-	for deadline := time.Now().Add(stopTimeout); child != nil && time.Now().Before(deadline); time.Sleep(200 * time.Microsecond) {
+	for deadline := time.Now().Add(stopTimeout); child != nil &&
+		time.Now().Before(deadline); time.Sleep(200 * time.Microsecond) {
 		if status, exists := readProcessStatus(child.command.Process.Pid); !exists || status.state == "T" {
 			return
 		}

@@ -19,7 +19,8 @@ const electionTimeout = 2 * time.Second
 // names now. For cluster_link they are the bridges, and for gateway_link one gateway.
 // The result is empty if all candidates have been terminated.
 func (t *Testbed) ResolveTarget(ctx context.Context, monitor *Monitor, target string, random *rand.Rand) Processes {
-	source, destination, orchestrators := t.Select(0, RoleSource), t.Select(0, RoleTarget), t.Select(0, RoleOrchestrator)
+	source, destination, orchestrators := t.Select(0, RoleSource), t.Select(0, RoleTarget),
+		t.Select(0, RoleOrchestrator)
 	site := monitor.Sites[0]
 	findSourceLeader, findTargetLeader := newLeaderFinder(site, RoleSource), newLeaderFinder(site, RoleTarget)
 	var selected Processes
@@ -106,7 +107,7 @@ func (processes Processes) selectFollower(ctx context.Context, findLeader leader
 // selectMirroringBridge picks the healthy bridge that a node reports as mirroring, or else any.
 func (processes Processes) selectMirroringBridge(random *rand.Rand, views ...cluster.View) Processes {
 	for _, view := range views {
-		for _, status := range view.GetFresh() {
+		for _, status := range view.GetRecent() {
 			for _, bridge := range processes {
 				// A process is named after its site and its bridge.
 				if strings.HasSuffix(bridge.Name, "-"+status.MirroringBridge) && bridge.IsHealthy() {

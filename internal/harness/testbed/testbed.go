@@ -58,8 +58,8 @@ type Testbed struct {
 	stopTasks context.CancelFunc
 }
 
-// Start starts all processes and initializes each source, without waiting for all of them to serve; see Monitor.WaitUntilReady.
-// reportFailure is called, and must not block, when a process exits unexpectedly.
+// Start starts all processes and initializes each source, without waiting for all of them to serve; see
+// Monitor.WaitUntilReady. reportFailure is called, and must not block, when a process exits unexpectedly.
 func Start(config Config, reportFailure func(error)) (*Testbed, error) {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	defer cancel(nil)
@@ -124,7 +124,8 @@ func startProcesses(config Config, reportFailure func(error)) (*Testbed, error) 
 	return t, nil
 }
 
-// StartDeferred starts the processes that Config.DefersTarget left out. One that a fault has killed starts when that fault ends.
+// StartDeferred starts the processes that Config.DefersTarget left out. One that a fault has killed starts when that
+// fault ends.
 func (t *Testbed) StartDeferred() {
 	t.Processes.updateAll(func(p *Process) {
 		if p.isDeferred && !p.awaitsSnapshot() {

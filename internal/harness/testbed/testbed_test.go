@@ -32,7 +32,9 @@ func TestMain(m *testing.M) {
 		}()
 		_ = fault.Supervise(context.Background(), os.Stdin, os.Stdout)
 	case "parent":
-		child, err := StartChild(os.Args[0], []string{"serve"}, os.Args[2], func(output io.Reader) { _, _ = io.Copy(io.Discard, output) })
+		child, err := StartChild(os.Args[0], []string{"serve"}, os.Args[2], func(output io.Reader) {
+			_, _ = io.Copy(io.Discard, output)
+		})
 		if err != nil {
 			panic(err)
 		}
@@ -48,7 +50,11 @@ func startMockTestbed(t *testing.T) (*Testbed, <-chan error) {
 	t.Helper()
 	testsupport.SkipIfShort(t)
 	failures := make(chan error, 100)
-	bed, err := startProcesses(Config{Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: []string{"web"}}, func(err error) { failures <- err })
+	bed, err := startProcesses(Config{
+		Binary: os.Args[0], Directory: t.TempDir(), SiteCount: 1, Groups: []string{"web"},
+	}, func(err error) {
+		failures <- err
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -103,7 +109,8 @@ func TestOverlappingFaultsEndWithTheLastOne(t *testing.T) {
 	waitForState(t, firstPID, "T")
 	restartFirst, restartSecond := target.Kill(), target.Kill()
 	waitForState(t, firstPID, "X")
-	if restartFirst(); target[0].getPID() != 0 {
+	restartFirst()
+	if target[0].getPID() != 0 {
 		t.Fatal("the process restarted while a second kill was active")
 	}
 	restartSecond()
@@ -113,7 +120,8 @@ func TestOverlappingFaultsEndWithTheLastOne(t *testing.T) {
 
 	restart := target.Kill()
 	target.Terminate()
-	if restart(); target[0].getPID() != 0 {
+	restart()
+	if target[0].getPID() != 0 {
 		t.Error("a terminated process restarted")
 	}
 	if usage := target[0].GetUsage(); usage.PeakMemoryBytes == 0 {
@@ -127,7 +135,8 @@ func TestStoppedProcessRestartsWithoutAFailure(t *testing.T) {
 	firstPID := target[0].getPID()
 	restart := target.Stop()
 	waitForState(t, firstPID, "X")
-	if restart(); target[0].getPID() == 0 || !target[0].IsHealthy() {
+	restart()
+	if target[0].getPID() == 0 || !target[0].IsHealthy() {
 		t.Error("the process did not restart")
 	}
 }
@@ -138,7 +147,8 @@ func TestUnexpectedExitIsReportedWithTheLog(t *testing.T) {
 	process.mutex.Lock()
 	process.child.Stdin.Close()
 	process.mutex.Unlock()
-	if message := (<-failures).Error(); !strings.Contains(message, "site-1-target-3") || !strings.Contains(message, "mock server started") {
+	if message := (<-failures).Error(); !strings.Contains(message, "site-1-target-3") ||
+		!strings.Contains(message, "mock server started") {
 		t.Errorf("the failure lacks the name or the log: %s", message)
 	}
 }
@@ -178,7 +188,8 @@ func TestDiskFaults(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := node.CorruptDisks(rand.New(rand.NewPCG(1, 1))); err != nil || readData()[:6000] == original[:6000] || readData()[6000:] != original[6000:] {
+	if err := node.CorruptDisks(rand.New(rand.NewPCG(1, 1))); err != nil || readData()[:6000] == original[:6000] ||
+		readData()[6000:] != original[6000:] {
 		t.Errorf("CorruptDisks did not change the data alone: %v", err)
 	}
 	if err := node.EraseDisks(); err != nil || readData() != "" {

@@ -38,7 +38,9 @@ func (t *Trigger) Disarm() (fired bool) {
 
 func (t *Trigger) removeFromProcesses() {
 	t.processes.updateAll(func(p *Process) {
-		p.armedPoints[t.point] = slices.DeleteFunc(p.armedPoints[t.point], func(other *Trigger) bool { return other == t })
+		p.armedPoints[t.point] = slices.DeleteFunc(p.armedPoints[t.point], func(other *Trigger) bool {
+			return other == t
+		})
 		if len(p.armedPoints[t.point]) == 0 {
 			p.sendCommand(fault.Command{Point: t.point, Action: fault.ActionDisarm})
 		}

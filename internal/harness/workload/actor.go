@@ -47,7 +47,10 @@ type actor struct {
 }
 
 func (r *siteRecorder) newActor(ctx context.Context, historyGroup string, faults *faultState) *actor {
-	a := &actor{siteRecorder: r, id: r.writer.StartClient(r.siteIndex, historyGroup), connected: make(chan struct{}), faults: faults}
+	a := &actor{
+		siteRecorder: r, id: r.writer.StartClient(r.siteIndex, historyGroup), connected: make(chan struct{}),
+		faults: faults,
+	}
 	a.ctx, a.cancel = context.WithCancel(ctx)
 	if count := len(r.credentialCopies); count > 0 {
 		a.credentials = r.credentialCopies[int(a.id)%count]
@@ -110,7 +113,8 @@ func (a *actor) waitUntilRunning() bool {
 	for a.ctx.Err() == nil {
 		signal := a.faults.getResumeSignal()
 		if signal == nil {
-			if signal = a.connected; isClosed(signal) {
+			signal = a.connected
+			if isClosed(signal) {
 				return true
 			}
 		}
@@ -124,7 +128,9 @@ func (a *actor) waitUntilRunning() bool {
 
 // recordCall brackets send, which calls the library, with the Invoke and Return of call.
 // send leaves the outcome to recordCall unless it is a conflict.
-func (a *actor) recordCall(call *history.Invocation, send func(id history.OperationID, reply *history.Reply) error) (history.Reply, error) {
+func (a *actor) recordCall(
+	call *history.Invocation, send func(id history.OperationID, reply *history.Reply) error,
+) (history.Reply, error) {
 	start := call.Scheduled
 	if start.IsZero() {
 		if !a.waitUntilRunning() {
@@ -174,7 +180,9 @@ func (a *actor) sendRequest(call *history.Invocation, request *kv.Request) (*kv.
 // read sends a Get, Range or Page. from, if not nil, replaces the start of the scope.
 func (a *actor) read(call *history.Invocation, from []byte) (reply history.Reply, lastKey []byte, err error) {
 	reply, err = a.recordCall(call, func(_ history.OperationID, reply *history.Reply) error {
-		request := kv.RangeRequest{Keys: a.shapes.GetRange(call.Scope), Limit: int64(call.Limit), Revision: call.Revision, SkipCount: true}
+		request := kv.RangeRequest{
+			Keys: a.shapes.GetRange(call.Scope), Limit: int64(call.Limit), Revision: call.Revision, SkipCount: true,
+		}
 		if from != nil {
 			request.Keys.Key = from
 		}
@@ -194,7 +202,9 @@ func (a *actor) read(call *history.Invocation, from []byte) (reply history.Reply
 
 // readScope reads all of scope at one revision, in pages, and returns that revision.
 func (a *actor) readScope(scope history.Scope) (kv.Revision, error) {
-	call := history.Invocation{Type: history.Page, Scope: scope, Limit: a.keyspaces[scope.Key.GetKeyspace()].pageKeyCount}
+	call := history.Invocation{
+		Type: history.Page, Scope: scope, Limit: a.keyspaces[scope.Key.GetKeyspace()].pageKeyCount,
+	}
 	for from := []byte(nil); ; {
 		reply, lastKey, err := a.read(&call, from)
 		if err != nil {
@@ -207,7 +217,8 @@ func (a *actor) readScope(scope history.Scope) (kv.Revision, error) {
 			return call.Revision, nil
 		}
 		// The first page fixed the revision, so the others need no quorum.
-		call.From, call.HasFrom, call.ExcludeFrom, call.Monotonic = reply.Items[len(reply.Items)-1].Key, true, true, true
+		call.From, call.HasFrom, call.ExcludeFrom, call.Monotonic = reply.Items[len(reply.Items)-1].Key, true, true,
+			true
 		from = append(slices.Clip(lastKey), 0)
 	}
 }
@@ -250,7 +261,10 @@ func buildWrite(shapes history.Keyspaces, id history.OperationID, call *history.
 	}
 	request := &kv.Request{Op: combineOps(ops)}
 	if call.Type == history.Swap {
-		compare := kv.Compare{Keys: kv.KeyRange{Key: ops[0].Put.Key}, Field: kv.FieldModRevision, Operator: kv.Equal, Number: int64(call.Revision)}
+		compare := kv.Compare{
+			Keys: kv.KeyRange{Key: ops[0].Put.Key}, Field: kv.FieldModRevision, Operator: kv.Equal,
+			Number: int64(call.Revision),
+		}
 		request.Op = kv.Op{Txn: &kv.TxnRequest{If: []kv.Compare{compare}, Then: ops}}
 	}
 	// groupNameBytes is room for Request.Group, which the library sets.

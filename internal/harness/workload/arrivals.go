@@ -85,7 +85,10 @@ func (s *Shard) rebuildStreams() {
 		// Leases are assigned round-robin, so the clients that have one are the first.
 		leaseHolders := newClientTable(group.slots, min(group.clientCount, description.GetLeaseCount()))
 		for i := range description.Operations {
-			added := stream{operation: &description.Operations[i], keyspace: s.getKeyspace(description.Operations[i].Keyspace), clients: all}
+			added := stream{
+				operation: &description.Operations[i], keyspace: s.getKeyspace(description.Operations[i].Keyspace),
+				clients: all,
+			}
 			if added.operation.Type == scenario.Lock {
 				added.clients = leaseHolders
 			}
@@ -163,14 +166,17 @@ func (s *Shard) dispatchArrival(load context.Context, arrival *stream, scheduled
 }
 
 // runOperation sends the requests of one arrival. Their outcomes go to the history only.
-func (a *actor) runOperation(load context.Context, keys *keyspace, operation *scenario.Operation, scheduled time.Time, random *rand.Rand) {
+func (a *actor) runOperation(
+	load context.Context, keys *keyspace, operation *scenario.Operation, scheduled time.Time, random *rand.Rand,
+) {
 	call := history.Invocation{Scheduled: scheduled}
 	switch operation.Type {
 	case scenario.Get:
 		call.Type, call.Scope = history.Get, history.Scope{Type: history.ScopeKey, Key: keys.sampleKey(random)}
 		_, _, _ = a.read(&call, nil)
 	case scenario.Range:
-		call.Type, call.Scope, call.Limit = history.Range, keys.sampleScope(scenario.ScopePrefix, random), int(operation.BatchSize)
+		call.Type, call.Scope, call.Limit = history.Range, keys.sampleScope(scenario.ScopePrefix, random),
+			int(operation.BatchSize)
 		_, _, _ = a.read(&call, nil)
 	case scenario.Put:
 		call.Type, call.Keys = history.Put, keys.sampleBatch(int(operation.BatchSize), random)

@@ -27,7 +27,9 @@ type Controller struct {
 
 // NewController returns the controller of the generator that reads commands and writes replies.
 func NewController(name string, commands io.Writer, replies io.Reader) *Controller {
-	return &Controller{name: name, turn: make(chan struct{}, 1), encoder: json.NewEncoder(commands), decoder: json.NewDecoder(replies)}
+	return &Controller{
+		name: name, turn: make(chan struct{}, 1), encoder: json.NewEncoder(commands), decoder: json.NewDecoder(replies),
+	}
 }
 
 // call returns when ctx ends, but the exchange continues, so later replies still match their commands.
@@ -83,7 +85,8 @@ func (c *Controller) FetchHistory(ctx context.Context, directory string) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(filepath.Join(directory, filepath.Base(chunk.HistoryName)), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(filepath.Join(directory, filepath.Base(chunk.HistoryName)),
+		os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
@@ -157,7 +160,8 @@ func (controllers Controllers) TakeProgress(ctx context.Context) (Progress, erro
 // CountMisplaced counts the reachable clients of groups whose active session is
 // not on the cluster at clusterIndex (SourceIndex or TargetIndex).
 func (controllers Controllers) CountMisplaced(ctx context.Context, groups []string, clusterIndex int) (int, error) {
-	replies, err := controllers.broadcast(ctx, command{Verb: verbCountMisplaced, Groups: groups, ClusterIndex: clusterIndex})
+	replies, err := controllers.broadcast(ctx,
+		command{Verb: verbCountMisplaced, Groups: groups, ClusterIndex: clusterIndex})
 	total := 0
 	for _, answer := range replies {
 		total += answer.MisplacedCount

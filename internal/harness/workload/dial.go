@@ -36,7 +36,8 @@ func getSubnetIndex(load *scenario.Scenario, group string) byte {
 func ListEtcdGroups(load *scenario.Scenario) (rules []plan.EtcdGroup) {
 	for _, name := range load.GroupNames {
 		subnet := LoopbackClients.Addr().As4()
-		if subnet[2] = getSubnetIndex(load, name); subnet[2] != 0 && load.GatewayCount > 0 {
+		subnet[2] = getSubnetIndex(load, name)
+		if subnet[2] != 0 && load.GatewayCount > 0 {
 			prefix := netip.PrefixFrom(netip.AddrFrom4(subnet), 24)
 			rules = append(rules, plan.EtcdGroup{Group: name, Networks: []string{prefix.String()}})
 		}
@@ -93,7 +94,8 @@ func newHostDialer(subnetIndex byte) network.DialFunc {
 	host[2], host[3] = subnetIndex, 1+rand.N[byte](250)
 	return func(ctx context.Context, address string) (net.Conn, error) {
 		var dialer net.Dialer
-		if destination, err := netip.ParseAddrPort(address); err == nil && destination.Addr().Is4() && destination.Addr().IsLoopback() {
+		if destination, err := netip.ParseAddrPort(address); err == nil && destination.Addr().Is4() &&
+			destination.Addr().IsLoopback() {
 			dialer.LocalAddr = &net.TCPAddr{IP: host[:]}
 			dialer.Control = deferPortSelection
 		}

@@ -61,17 +61,17 @@ func TestDialsPastTheGatewaysAreCounted(t *testing.T) {
 	}
 }
 
-// silentDriver answers no request.
-type silentDriver struct{ driver }
+// unresponsiveDriver answers no request.
+type unresponsiveDriver struct{ driver }
 
-func (silentDriver) Do(ctx context.Context, _ *kv.Request) (*kv.Response, error) {
+func (unresponsiveDriver) Do(ctx context.Context, _ *kv.Request) (*kv.Response, error) {
 	<-ctx.Done()
 	return nil, ctx.Err()
 }
 
 func TestRequestTimeoutRunsFromTheScheduledTime(t *testing.T) {
 	a := newTestActor(t, plan.Site{})
-	a.driver, a.requestTimeout = silentDriver{}, time.Hour
+	a.driver, a.requestTimeout = unresponsiveDriver{}, time.Hour
 	close(a.connected)
 	call := history.Invocation{Type: history.Put, Keys: []history.Key{history.NewKey(0, 0)},
 		Scheduled: time.Now().Add(-time.Hour)}

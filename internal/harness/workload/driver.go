@@ -55,8 +55,12 @@ func (d libraryDriver) grantLease(ctx context.Context, ttl time.Duration) (*gran
 	}, nil
 }
 
-func (d libraryDriver) openWatch(ctx context.Context, keys kv.KeyRange, start kv.Revision, onReady func()) (watchHandle, error) {
-	handle, err := d.Watch(ctx, keys, client.WatchOptions{StartRevision: start, OnReady: func(*client.Watch) { onReady() }})
+func (d libraryDriver) openWatch(
+	ctx context.Context, keys kv.KeyRange, start kv.Revision, onReady func(),
+) (watchHandle, error) {
+	handle, err := d.Watch(ctx, keys, client.WatchOptions{StartRevision: start, OnReady: func(*client.Watch) {
+		onReady()
+	}})
 	return libraryWatch{handle}, err
 }
 

@@ -61,7 +61,9 @@ func (a *actor) connectEtcd(_ context.Context, group string) error {
 	}
 	d.etcd, err = clientv3.New(clientv3.Config{
 		Endpoints: endpoints, TLS: tlsConfig, Context: a.ctx, Logger: zap.NewNop(),
-		DialOptions: []grpc.DialOption{grpc.WithContextDialer(dial), grpc.WithChainStreamInterceptor(a.traceKeepalives)},
+		DialOptions: []grpc.DialOption{
+			grpc.WithContextDialer(dial), grpc.WithChainStreamInterceptor(a.traceKeepalives),
+		},
 	})
 	if err != nil {
 		return err
@@ -75,7 +77,8 @@ func (a *actor) connectEtcd(_ context.Context, group string) error {
 // getStatus returns false: the client does not know which node is behind an endpoint.
 func (d *etcdDriver) getStatus() (client.Status, bool) { return client.Status{}, false }
 
-// Do sends the operations that the workload uses. Every read is linearizable, because the client has no floor.
+// Do sends the operations that the workload uses. Every read is linearizable, because the client has no minimum
+// revision.
 func (d *etcdDriver) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
 	return SendToEtcd(ctx, d.etcd, request)
 }
@@ -112,7 +115,8 @@ func SendToEtcd(ctx context.Context, etcd clientv3.KV, request *kv.Request) (*kv
 	return &kv.Response{Revision: kv.Revision(header.GetRevision()), Result: result}, nil
 }
 
-// repeatWhileShed relies on "too many requests" meaning no effect. If it did not, the checker would find a duplicate write.
+// repeatWhileShed relies on "too many requests" meaning no effect. If it did not, the checker would find a duplicate
+// write.
 func repeatWhileShed[T any](ctx context.Context, send func() (T, error)) (T, error) {
 	for {
 		response, err := send()
@@ -126,9 +130,11 @@ func convertToEtcdOp(op kv.Op) clientv3.Op {
 	switch {
 	case op.Range != nil:
 		return clientv3.OpGet(string(op.Range.Keys.Key),
-			clientv3.WithRange(string(op.Range.Keys.End)), clientv3.WithLimit(op.Range.Limit), clientv3.WithRev(int64(op.Range.Revision)))
+			clientv3.WithRange(string(op.Range.Keys.End)), clientv3.WithLimit(op.Range.Limit),
+			clientv3.WithRev(int64(op.Range.Revision)))
 	case op.Put != nil:
-		return clientv3.OpPut(string(op.Put.Key), string(op.Put.Value), clientv3.WithLease(clientv3.LeaseID(op.Put.Lease)))
+		return clientv3.OpPut(string(op.Put.Key), string(op.Put.Value),
+			clientv3.WithLease(clientv3.LeaseID(op.Put.Lease)))
 	case op.Delete != nil:
 		return clientv3.OpDelete(string(op.Delete.Keys.Key), clientv3.WithRange(string(op.Delete.Keys.End)))
 	}
@@ -152,7 +158,8 @@ func convertEtcdTxn(response *pb.TxnResponse) *kv.TxnResponse {
 	converted := &kv.TxnResponse{Succeeded: response.GetSucceeded()}
 	for _, child := range response.GetResponses() {
 		if deletion := child.GetResponseDeleteRange(); deletion != nil {
-			converted.Results = append(converted.Results, kv.OpResult{Delete: &kv.DeleteResponse{DeletedCount: deletion.GetDeleted()}})
+			converted.Results = append(converted.Results,
+				kv.OpResult{Delete: &kv.DeleteResponse{DeletedCount: deletion.GetDeleted()}})
 		} else if nested := child.GetResponseTxn(); nested != nil {
 			converted.Results = append(converted.Results, kv.OpResult{Txn: convertEtcdTxn(nested)})
 		}
@@ -178,10 +185,13 @@ func convertEtcdError(err error) error {
 	return err
 }
 
-func (d *etcdDriver) openWatch(ctx context.Context, keys kv.KeyRange, start kv.Revision, onReady func()) (watchHandle, error) {
+func (d *etcdDriver) openWatch(
+	ctx context.Context, keys kv.KeyRange, start kv.Revision, onReady func(),
+) (watchHandle, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	w := &etcdWatch{driver: d, cancel: cancel, cursor: start - 1}
-	responses := d.etcd.Watch(ctx, string(keys.Key), clientv3.WithRange(string(keys.End)), clientv3.WithRev(int64(start)))
+	responses := d.etcd.Watch(ctx, string(keys.Key), clientv3.WithRange(string(keys.End)),
+		clientv3.WithRev(int64(start)))
 	go w.receiveResponses(responses, onReady)
 	d.startProgress.Do(func() {
 		go func() {
@@ -195,7 +205,8 @@ func (d *etcdDriver) openWatch(ctx context.Context, keys kv.KeyRange, start kv.R
 
 func (d *etcdDriver) requestProgress() {
 	now := time.Now().UnixNano()
-	if previous := d.progressRequestedAt.Load(); time.Duration(now-previous) >= finalProgressInterval && d.progressRequestedAt.CompareAndSwap(previous, now) {
+	if previous := d.progressRequestedAt.Load(); time.Duration(now-previous) >= finalProgressInterval &&
+		d.progressRequestedAt.CompareAndSwap(previous, now) {
 		// The call blocks while the stream reconnects, and a later one replaces it if it fails.
 		go func() { _ = d.etcd.RequestProgress(d.actor.ctx) }()
 	}
@@ -245,7 +256,8 @@ func (w *etcdWatch) Poll() ([]kv.Event, error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	events := w.events
-	if w.events = nil; len(events) > 0 {
+	w.events = nil
+	if len(events) > 0 {
 		return events, nil
 	}
 	return nil, w.err

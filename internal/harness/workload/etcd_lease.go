@@ -39,7 +39,8 @@ func (d *etcdDriver) grantLease(ctx context.Context, ttl time.Duration) (*grante
 	id := kv.LeaseID(granted.ID)
 	go func() {
 		// clientv3 closes the channel when it gives the lease up, and also if only its first keepalive has timed out.
-		for !receiveAll(renewals) && ctx.Err() == nil && time.Since(startedAt) >= history.FirstRenewalTimeout && time.Since(sentAt) < ttl {
+		for !receiveAll(renewals) && ctx.Err() == nil && time.Since(startedAt) >= history.FirstRenewalTimeout &&
+			time.Since(sentAt) < ttl {
 			d.actor.writer.RecordFirstRenewalTimeout(d.actor.id, id)
 			startedAt = time.Now()
 			var err error
@@ -54,7 +55,9 @@ func (d *etcdDriver) grantLease(ctx context.Context, ttl time.Duration) (*grante
 	return &grantedLease{
 		id: id, revision: kv.Revision(granted.GetRevision()), abandon: cancel,
 		newLock: func(name string) lockHandle {
-			return &etcdLock{driver: d, lease: id, prefix: kv.Prefix(name + "/"), key: kv.SingleKey(fmt.Sprintf("%s/%x", name, id))}
+			return &etcdLock{
+				driver: d, lease: id, prefix: kv.Prefix(name + "/"), key: kv.SingleKey(fmt.Sprintf("%s/%x", name, id)),
+			}
 		},
 	}, nil
 }
@@ -70,7 +73,8 @@ type etcdLock struct {
 
 // TryLock implements lockHandle.
 func (l *etcdLock) TryLock(ctx context.Context) (token kv.Revision, err error) {
-	l.token, err = l.executeIf(ctx, l.prefix, 0, kv.Op{Put: &kv.PutRequest{Key: l.key.Key, Lease: l.lease}}, concurrency.ErrLocked)
+	l.token, err = l.executeIf(ctx, l.prefix, 0, kv.Op{Put: &kv.PutRequest{Key: l.key.Key, Lease: l.lease}},
+		concurrency.ErrLocked)
 	return l.token, err
 }
 
@@ -80,9 +84,12 @@ func (l *etcdLock) Unlock(ctx context.Context) (kv.Revision, error) {
 }
 
 // executeIf executes op if keys have createRevision, and otherwise returns conflict.
-func (l *etcdLock) executeIf(ctx context.Context, keys kv.KeyRange, createRevision kv.Revision, op kv.Op, conflict error) (kv.Revision, error) {
+func (l *etcdLock) executeIf(
+	ctx context.Context, keys kv.KeyRange, createRevision kv.Revision, op kv.Op, conflict error,
+) (kv.Revision, error) {
 	compare := kv.Compare{Keys: keys, Field: kv.FieldCreateRevision, Number: int64(createRevision)}
-	response, err := l.driver.Do(ctx, &kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{If: []kv.Compare{compare}, Then: []kv.Op{op}}}})
+	response, err := l.driver.Do(ctx,
+		&kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{If: []kv.Compare{compare}, Then: []kv.Op{op}}}})
 	if err != nil {
 		return 0, err
 	}
@@ -93,8 +100,8 @@ func (l *etcdLock) executeIf(ctx context.Context, keys kv.KeyRange, createRevisi
 }
 
 // traceKeepalives is a gRPC interceptor that records clientv3's own renewals.
-func (a *actor) traceKeepalives(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string,
-	open grpc.Streamer, options ...grpc.CallOption,
+func (a *actor) traceKeepalives(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
+	method string, open grpc.Streamer, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
 	stream, err := open(ctx, description, connection, method, options...)
 	if err != nil || method != pb.Lease_LeaseKeepAlive_FullMethodName {
@@ -127,7 +134,8 @@ func (s *keepaliveStream) RecvMsg(message any) error {
 	err := s.ClientStream.RecvMsg(message)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.err = err; err != nil {
+	s.err = err
+	if err != nil {
 		for _, endTrace := range s.pending {
 			endTrace(client.Renewal{Err: err})
 		}

@@ -33,7 +33,10 @@ type Harness struct {
 
 // ConnectHarness connects as a member of the scenario's last group, so that the
 // migration moves it like any client. ctx bounds the client's lifetime.
-func ConnectHarness(ctx context.Context, load *scenario.Scenario, site plan.Site, siteIndex int, writer *history.Writer, credentials *client.Credentials) (*Harness, error) {
+func ConnectHarness(
+	ctx context.Context, load *scenario.Scenario, site plan.Site, siteIndex int, writer *history.Writer,
+	credentials *client.Credentials,
+) (*Harness, error) {
 	a := newSiteRecorder(load, site, siteIndex, writer, []*client.Credentials{credentials}).
 		newActor(ctx, "", &faultState{})
 	ctx, cancel := context.WithTimeout(ctx, harnessConnectTimeout)
@@ -66,7 +69,9 @@ func (h *Harness) Send(ctx context.Context, request *kv.Request) (*kv.Response, 
 func (h *Harness) CheckEmpty(ctx context.Context) (kv.Revision, error) {
 	a := h.actor
 	for _, keys := range a.keyspaces {
-		request := kv.RangeRequest{Keys: a.shapes.GetRange(keys.getWholeScope()), Limit: 1, KeysOnly: true, SkipCount: true}
+		request := kv.RangeRequest{
+			Keys: a.shapes.GetRange(keys.getWholeScope()), Limit: 1, KeysOnly: true, SkipCount: true,
+		}
 		response, err := a.driver.Do(ctx, &kv.Request{Op: kv.Op{Range: &request}})
 		if err != nil {
 			return 0, err
@@ -111,7 +116,8 @@ func (h *Harness) Preload(seed uint64) error {
 			if len(batch) == maxBatchSize || len(batch) > 0 && batchBytes+size > preloadBatchBytes {
 				flushBatch()
 			}
-			batch, sizes, batchBytes = append(batch, history.NewKey(keys.index, index)), append(sizes, size), batchBytes+size
+			batch, sizes, batchBytes = append(batch, history.NewKey(keys.index, index)), append(sizes, size),
+				batchBytes+size
 		}
 		if len(batch) > 0 {
 			flushBatch()
@@ -127,7 +133,9 @@ func (h *Harness) Preload(seed uint64) error {
 func (h *Harness) StartObserver() error {
 	a := h.actor
 	for _, keys := range a.keyspaces {
-		w := a.addWatch(watchSpec{scope: keys.getWholeScope()}, func(history.Scope) (kv.Revision, error) { return h.GetRevision(a.ctx) })
+		w := a.addWatch(watchSpec{scope: keys.getWholeScope()}, func(history.Scope) (kv.Revision, error) {
+			return h.GetRevision(a.ctx)
+		})
 		if _, err := w.open(); err != nil {
 			return err
 		}
@@ -151,7 +159,9 @@ func (h *Harness) Scan(scan history.Scan, send func(*kv.Request) (*kv.Response, 
 	for _, keys := range a.keyspaces {
 		remaining := a.shapes.GetRange(keys.getWholeScope())
 		for {
-			request := kv.RangeRequest{Keys: remaining, Limit: int64(keys.pageKeyCount), Revision: scan.Revision, SkipCount: true}
+			request := kv.RangeRequest{
+				Keys: remaining, Limit: int64(keys.pageKeyCount), Revision: scan.Revision, SkipCount: true,
+			}
 			// A monotonic read at the node's own revision is answered from its own data.
 			response, err := send(&kv.Request{Op: kv.Op{Range: &request}, Monotonic: true, Floor: scan.Revision})
 			if err != nil {

@@ -36,7 +36,10 @@ func ListKeyspaces(load *scenario.Scenario) history.Keyspaces {
 }
 
 func newKeyspace(index int, description *scenario.Keyspace) *keyspace {
-	k := &keyspace{index: index, keyCount: uint64(description.KeyCount), prefixCount: uint64(description.PrefixCount), holdsLocks: description.HoldsLocks}
+	k := &keyspace{
+		index: index, keyCount: uint64(description.KeyCount), prefixCount: uint64(description.PrefixCount),
+		holdsLocks: description.HoldsLocks,
+	}
 	k.keys = newZipfSampler(k.keyCount, description.ZipfExponent)
 	k.prefixes = newZipfSampler(k.prefixCount, description.ZipfExponent)
 	var totalWeight, weightedBytes float64

@@ -44,12 +44,13 @@ func (a *actor) establishLease(spec leaseSpec, random *rand.Rand) error {
 	ttl := time.Duration(max(math.Ceil(spec.ttl.Seconds()), storelease.MinTTLSeconds)) * time.Second
 	var lease *grantedLease
 	err := a.retry(func() error {
-		_, err := a.recordCall(&history.Invocation{Type: history.Grant, TTL: ttl}, func(_ history.OperationID, reply *history.Reply) (err error) {
-			if lease, err = a.driver.grantLease(a.ctx, ttl); err == nil {
-				reply.Lease, reply.Revision = lease.id, lease.revision
-			}
-			return err
-		})
+		_, err := a.recordCall(&history.Invocation{Type: history.Grant, TTL: ttl},
+			func(_ history.OperationID, reply *history.Reply) (err error) {
+				if lease, err = a.driver.grantLease(a.ctx, ttl); err == nil {
+					reply.Lease, reply.Revision = lease.id, lease.revision
+				}
+				return err
+			})
 		return err
 	})
 	if err != nil {
@@ -67,7 +68,8 @@ func (a *actor) establishLease(spec leaseSpec, random *rand.Rand) error {
 
 	keys := []history.Key{spec.keyspace.sampleLeaseKey(spec.serials.takeSerial(), random)}
 	return a.retry(func() error {
-		_, err := a.write(&history.Invocation{Type: history.Put, Keys: keys, Lease: lease.id}, a.sampleValueSizes(keys, random))
+		_, err := a.write(&history.Invocation{Type: history.Put, Keys: keys, Lease: lease.id},
+			a.sampleValueSizes(keys, random))
 		if errors.Is(err, kv.ErrLeaseNotFound) {
 			a.replaceLease(lease.id)
 			return nil
@@ -101,7 +103,9 @@ func (a *actor) traceRenewal(lease kv.LeaseID) func(client.Renewal) {
 			a.writer.Return(id, &history.Reply{Outcome: classifyError(renewal.Err), Revision: renewal.Revision})
 			return
 		}
-		a.writer.Return(id, &history.Reply{Outcome: history.OutcomeOK, Revision: renewal.Revision, MissingLeases: leases})
+		a.writer.Return(id, &history.Reply{
+			Outcome: history.OutcomeOK, Revision: renewal.Revision, MissingLeases: leases,
+		})
 		a.replaceLease(lease)
 	}
 }
@@ -115,7 +119,8 @@ func (a *actor) attemptLock(load context.Context, key history.Key, scheduled tim
 		}
 	}
 	lock := lease.newLock(strings.TrimSuffix(string(a.shapes.AppendKey(nil, key)), "/"))
-	send := func(call *history.Invocation, method func(context.Context) (kv.Revision, error), conflict error) (history.Reply, error) {
+	send := func(call *history.Invocation, method func(context.Context) (kv.Revision, error),
+		conflict error) (history.Reply, error) {
 		call.Keys, call.Lease = []history.Key{key}, lease.id
 		return a.recordCall(call, func(_ history.OperationID, reply *history.Reply) (err error) {
 			// A cancellation would make the library undo the request, which a crashed client cannot do.
@@ -143,7 +148,8 @@ func (a *actor) attemptLock(load context.Context, key history.Key, scheduled tim
 	}
 	if a.waitUntilRunning() {
 		a.writer.RecordToken(a.id, key, token)
-		_, _ = send(&history.Invocation{Type: history.Unlock, Revision: token}, lock.Unlock, concurrency.ErrNotHeld) // The history has the outcome.
+		// The history has the outcome.
+		_, _ = send(&history.Invocation{Type: history.Unlock, Revision: token}, lock.Unlock, concurrency.ErrNotHeld)
 	}
 }
 

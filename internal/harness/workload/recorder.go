@@ -49,7 +49,8 @@ func newSiteRecorder(load *scenario.Scenario, site plan.Site, siteIndex int, wri
 		shapes: ListKeyspaces(load),
 	}
 	for _, cluster := range []plan.Cluster{SourceIndex: site.Source, TargetIndex: site.Target} {
-		r.clusters = append(r.clusters, client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints, Name: cluster.Name})
+		r.clusters = append(r.clusters,
+			client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints, Name: cluster.Name})
 	}
 	for index, name := range load.KeyspaceNames {
 		r.keyspaces = append(r.keyspaces, newKeyspace(index, load.Keyspaces[name]))
@@ -65,13 +66,17 @@ func (r *siteRecorder) getKeyspace(name string) *keyspace {
 func (r *siteRecorder) appendItem(items []history.Item, received *kv.KeyValue, isDeleted bool) []history.Item {
 	key, ok := r.shapes.ParseKey(received.Key)
 	if !ok {
-		r.writer.RecordAnomaly(r.siteIndex, fmt.Sprintf("received key %.200q, which belongs to no keyspace", received.Key))
+		r.writer.RecordAnomaly(r.siteIndex,
+			fmt.Sprintf("received key %.200q, which belongs to no keyspace", received.Key))
 		return items
 	}
 	if isDeleted {
 		return append(items, history.Item{Key: key, ModRevision: received.ModRevision})
 	}
-	item := history.Item{Key: key, CreateRevision: received.CreateRevision, ModRevision: received.ModRevision, Version: received.Version, Lease: received.Lease}
+	item := history.Item{
+		Key: key, CreateRevision: received.CreateRevision, ModRevision: received.ModRevision, Version: received.Version,
+		Lease: received.Lease,
+	}
 	if !key.IsLock() {
 		item.Value = verifyValue(received.Value, key)
 	}

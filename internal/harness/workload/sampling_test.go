@@ -29,7 +29,8 @@ func TestZipfSamplerMatchesItsWeights(t *testing.T) {
 			for i := range count {
 				expected := sampleCount * math.Pow(float64(i+1), -exponent) / totalWeight
 				if math.Abs(observed[i]-expected) > 5*math.Sqrt(expected) {
-					t.Errorf("count %d, exponent %v: index %d was drawn %v times, expected %.0f", count, exponent, i, observed[i], expected)
+					t.Errorf("count %d, exponent %v: index %d was drawn %v times, expected %.0f", count, exponent, i,
+						observed[i], expected)
 				}
 			}
 		}
@@ -52,7 +53,8 @@ func TestVerifyValueDetectsEveryChange(t *testing.T) {
 				t.Errorf("length %d: a change at offset %d was not detected", length, offset)
 			}
 		}
-		if length >= 16 && (verifyValue(value[:length-1], key) == id || verifyValue(value, history.NewKey(1, 8)) == id) {
+		if length >= 16 &&
+			(verifyValue(value[:length-1], key) == id || verifyValue(value, history.NewKey(1, 8)) == id) {
 			t.Errorf("length %d: a truncated value, or that of another key, was accepted", length)
 		}
 	}
@@ -71,14 +73,17 @@ func TestValuesAreIncompressible(t *testing.T) {
 }
 
 func TestSampleBatchSelectsConsecutiveKeysOfOnePrefix(t *testing.T) {
-	keys, random := newKeyspace(0, &scenario.Keyspace{KeyCount: 23, PrefixCount: 5, ValueBytes: map[scenario.Count]float64{8: 1}}), newRandom(1)
+	keys, random := newKeyspace(0,
+		&scenario.Keyspace{KeyCount: 23, PrefixCount: 5, ValueBytes: map[scenario.Count]float64{8: 1}}), newRandom(1)
 	for range 1000 {
 		batchSize := 1 + random.IntN(7)
 		batch := keys.sampleBatch(batchSize, random)
 		var expected []history.Key
-		for index := batch[0].GetIndex(); len(expected) < batchSize && !slices.Contains(expected, history.NewKey(0, index)); {
+		for index := batch[0].GetIndex(); len(expected) < batchSize &&
+			!slices.Contains(expected, history.NewKey(0, index)); {
 			expected = append(expected, history.NewKey(0, index))
-			if index += 5; index >= 23 {
+			index += 5
+			if index >= 23 {
 				index %= 5
 			}
 		}

@@ -72,7 +72,10 @@ func newShard(ctx context.Context, config ShardConfig, historyDirectory string) 
 	if err != nil {
 		return nil, err
 	}
-	s := &Shard{siteRecorder: newSiteRecorder(config.Scenario, config.Site, config.SiteIndex, writer, config.credentials), config: config, groups: map[string]*group{}}
+	s := &Shard{
+		siteRecorder: newSiteRecorder(config.Scenario, config.Site, config.SiteIndex, writer, config.credentials),
+		config:       config, groups: map[string]*group{},
+	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	s.stopArrivals, s.workers.tasks = func() {}, make(chan func())
 	s.lateness.histogram = NewLatenessHistogram()
@@ -81,7 +84,9 @@ func newShard(ctx context.Context, config ShardConfig, historyDirectory string) 
 	clientNumber := 0
 	for _, name := range config.Scenario.GroupNames {
 		description := config.Scenario.Groups[name]
-		group := &group{name: name, isEtcd: description.Client == scenario.ClientEtcd, clientCount: int(description.ClientCount)}
+		group := &group{
+			name: name, isEtcd: description.Client == scenario.ClientEtcd, clientCount: int(description.ClientCount),
+		}
 		s.groups[name] = group
 		if !slices.Contains(config.Share.Groups, name) {
 			continue
@@ -113,7 +118,10 @@ func (s *Shard) configureSlot(slot *slot, description *scenario.Group, serials *
 	next, end = slot.index, 0
 	for _, lease := range description.Leases {
 		for end += int(lease.LeaseCount); next < end; next += slot.group.clientCount {
-			spec := leaseSpec{keyspace: s.getKeyspace(lease.Keyspace), ttl: lease.TTL.Duration(), isFirst: len(slot.leases) == 0, serials: serials}
+			spec := leaseSpec{
+				keyspace: s.getKeyspace(lease.Keyspace), ttl: lease.TTL.Duration(), isFirst: len(slot.leases) == 0,
+				serials: serials,
+			}
 			slot.leases = append(slot.leases, spec)
 		}
 	}
@@ -150,7 +158,8 @@ func (s *Shard) replaceActor(slot *slot) {
 			err = slot.establishWatches(a)
 		}
 		if err != nil && a.ctx.Err() == nil {
-			slog.Warn("a replacement client did not finish starting", "group", slot.group.name, "client", slot.index, "error", err)
+			slog.Warn("a replacement client did not finish starting", "group", slot.group.name, "client", slot.index,
+				"error", err)
 		}
 	}()
 }

@@ -35,7 +35,8 @@ steps: [{action: wait, duration_s: 1}]`))
 	}
 	var shards []*Shard
 	for index, share := range DivideShares(load, testShardCount) {
-		shard, err := newShard(t.Context(), ShardConfig{Scenario: load, Index: index, Count: testShardCount, Share: share}, t.TempDir())
+		shard, err := newShard(t.Context(),
+			ShardConfig{Scenario: load, Index: index, Count: testShardCount, Share: share}, t.TempDir())
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -64,7 +65,8 @@ func TestWatchesAndLeasesAreAssignedRoundRobin(t *testing.T) {
 				totalTTL += lease.ttl
 			}
 			if len(slot.watches) != expectedWatchCount || totalTTL != expectedTTL {
-				t.Errorf("client %d has %d watches and TTL %v, expected %d and %v", slot.index, len(slot.watches), totalTTL, expectedWatchCount, expectedTTL)
+				t.Errorf("client %d has %d watches and TTL %v, expected %d and %v", slot.index, len(slot.watches),
+					totalTTL, expectedWatchCount, expectedTTL)
 			}
 		}
 	}
@@ -87,7 +89,8 @@ func TestEventsChangeRatesAndRunningClients(t *testing.T) {
 			}
 		}
 		if math.Abs(rate-expectedRate) > 1e-6 || pausedCount != expectedPausedCount {
-			t.Errorf("rate = %v with %d paused clients, expected %v with %d", rate, pausedCount, expectedRate, expectedPausedCount)
+			t.Errorf("rate = %v with %d paused clients, expected %v with %d", rate, pausedCount, expectedRate,
+				expectedPausedCount)
 		}
 	}
 	apply := func(method func(*Shard, *GroupEvent), event *GroupEvent) {

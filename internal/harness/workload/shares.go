@@ -107,7 +107,8 @@ func (p *pool) getRequiredShards() float64 {
 // The threads of all shards take about half of coreCount unless the rate needs more, because
 // idle threads cost wake-ups.
 func (p *pool) countShards(coreCount int) (shardCount, threadCount int) {
-	preferred := min(max(p.clientCount/preferredClientsPerShard, p.overloadRate/ratePerShard), float64(coreCount/MaxShardThreadCount))
+	preferred := min(max(p.clientCount/preferredClientsPerShard, p.overloadRate/ratePerShard),
+		float64(coreCount/MaxShardThreadCount))
 	shardCount = int(math.Ceil(min(max(p.getRequiredShards(), preferred), p.clientCount)))
 	requiredThreads := max(max(p.rate, p.overloadRate)/ratePerThread, p.clientCount/clientsPerThread)
 	if coreCount/2/shardCount <= minShardThreadCount && requiredThreads <= float64(shardCount*minShardThreadCount) {

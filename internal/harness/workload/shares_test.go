@@ -18,7 +18,10 @@ groups:
   web: &group {client_count: 5000, operations: [{type: put, keyspace: state, rate_per_s: 1000}]}
   greedy: {<<: *group, client_count: 100}
   batch: *group
-steps: [{action: wait, duration_s: 1, events: [{action: burst, target: greedy, rate_multiplier: 100, overload: %v, duration_s: 1}]}]`, isOverload))
+steps:
+  - action: wait
+    duration_s: 1
+    events: [{action: burst, target: greedy, rate_multiplier: 100, overload: %v, duration_s: 1}]`, isOverload))
 	testsupport.RequireNoError(t, err)
 	return load
 }
@@ -33,14 +36,17 @@ func TestAGroupWithAnOverloadSharesNoGenerator(t *testing.T) {
 		"remote without overload": {DivideShares(plain, 2), map[string]int{"web greedy batch": 2}},
 		"local on 2 cores":        {PlanShares(overloaded, 2), map[string]int{"web batch": 3, "greedy": 1}},
 		"local on 32 cores":       {PlanShares(overloaded, 32), map[string]int{"web batch": 4, "greedy": 4}},
-		"fewest remote":           {DivideShares(overloaded, GetMinShardCount(overloaded)), map[string]int{"web batch": 1, "greedy": 1}},
-		"enough remote":           {DivideShares(overloaded, 4), map[string]int{"web batch": 3, "greedy": 1}},
-		"spare remote":            {DivideShares(overloaded, 9), map[string]int{"web batch": 3, "greedy": 6}},
+		"fewest remote": {
+			DivideShares(overloaded, GetMinShardCount(overloaded)), map[string]int{"web batch": 1, "greedy": 1},
+		},
+		"enough remote": {DivideShares(overloaded, 4), map[string]int{"web batch": 3, "greedy": 1}},
+		"spare remote":  {DivideShares(overloaded, 9), map[string]int{"web batch": 3, "greedy": 6}},
 	} {
 		counts, clients, slotCount := map[string]int{}, map[string]bool{}, 0
 		for index, share := range test.shares {
 			counts[strings.Join(share.Groups, " ")]++
-			shard, err := newShard(t.Context(), ShardConfig{Scenario: overloaded, Index: index, Count: len(test.shares), Share: share}, t.TempDir())
+			shard, err := newShard(t.Context(),
+				ShardConfig{Scenario: overloaded, Index: index, Count: len(test.shares), Share: share}, t.TempDir())
 			testsupport.RequireNoError(t, err)
 			for _, slot := range shard.slots {
 				clients[fmt.Sprint(slot.group.name, slot.index)] = true
@@ -52,7 +58,8 @@ func TestAGroupWithAnOverloadSharesNoGenerator(t *testing.T) {
 			testsupport.RequireNoError(t, shard.close())
 		}
 		if !maps.Equal(counts, test.expectedCounts) || len(clients) != 10_100 || slotCount != 10_100 {
-			t.Errorf("%s: shards %v run %d clients in %d slots, expected %v and 10100 of each", name, counts, len(clients), slotCount, test.expectedCounts)
+			t.Errorf("%s: shards %v run %d clients in %d slots, expected %v and 10100 of each", name, counts,
+				len(clients), slotCount, test.expectedCounts)
 		}
 	}
 }

@@ -117,12 +117,13 @@ func (w *watch) recordEvents(events []kv.Event) {
 	}
 	w.busy = true
 	const maxBusySeconds = 1e9
-	time.AfterFunc(time.Duration(min(float64(len(events))/w.maxEventRate, maxBusySeconds)*float64(time.Second)), func() {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		w.busy = false
-		w.consumeEventsLocked()
-	})
+	time.AfterFunc(time.Duration(min(float64(len(events))/w.maxEventRate, maxBusySeconds)*float64(time.Second)),
+		func() {
+			w.mutex.Lock()
+			defer w.mutex.Unlock()
+			w.busy = false
+			w.consumeEventsLocked()
+		})
 }
 
 // handleError ends the current watch and, after a compacted error, opens the next.

@@ -10,7 +10,8 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// maxGrantAttempts bounds the IDs that one grant tries. With a million leases, each is in use with a probability of 1e-6.
+// maxGrantAttempts bounds the IDs that one grant tries. With a million leases, each is in use with a probability of
+// 1e-6.
 const maxGrantAttempts = 4
 
 // Do passes request to do if Check permits it, and records a denial in ProcessDenials. Exactly one server
@@ -25,7 +26,8 @@ func (p *Policy) Do(ctx context.Context, request *kv.Request,
 		return nil, err
 	}
 	response, err := do(ctx, p.isolateRequest(request, 0))
-	for attempt := byte(1); request.Grant != nil && errors.Is(err, kv.ErrLeaseExists) && attempt < maxGrantAttempts; attempt++ {
+	for attempt := byte(1); request.Grant != nil && errors.Is(err, kv.ErrLeaseExists) &&
+		attempt < maxGrantAttempts; attempt++ {
 		response, err = do(ctx, p.isolateRequest(request, attempt))
 	}
 	if err != nil || request.InspectLease == nil {
@@ -50,8 +52,9 @@ func (p *Policy) AdmitRead(keys kv.KeyRange) error {
 	return p.recordDenial(p.Check(&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: keys}}}))
 }
 
-// isolateRequest gives a grant an ID that the client owns. It also replaces the writer by a one-way function of it, so that
-// the client can neither get nor discard the recorded replies of another. Each attempt has its own writer, and so its own reply.
+// isolateRequest gives a grant an ID that the client owns. It also replaces the writer by a one-way function of it, so
+// that the client can neither get nor discard the recorded replies of another. Each attempt has its own writer, and so
+// its own reply.
 func (p *Policy) isolateRequest(request *kv.Request, attempt byte) *kv.Request {
 	if request.Grant == nil && request.ID.Writer == 0 {
 		return request

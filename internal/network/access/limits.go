@@ -1,5 +1,6 @@
-// Package access limits a client to prefixes of keys, or to reading. The limits are part of its certificate, and the first
-// server that decodes a request applies them, so no server stores or replicates a policy. See journal/authorization.md.
+// Package access limits a client to prefixes of keys, or to reading. The limits are part of its certificate, and the
+// first server that decodes a request applies them, so no server stores or replicates a policy. See
+// journal/authorization.md.
 package access
 
 import (
@@ -54,7 +55,8 @@ func (p Permissions) Encode() (Limits, error) {
 // Decode refuses an empty prefix, which an unset variable in a template would make the permission for every key.
 func (l Limits) Decode() (decoded Permissions, _ error) {
 	if len(l) > MaxLimitsBytes {
-		return Permissions{}, fmt.Errorf("the limits have %d bytes when encoded; the maximum is %d", len(l), MaxLimitsBytes)
+		return Permissions{},
+			fmt.Errorf("the limits have %d bytes when encoded; the maximum is %d", len(l), MaxLimitsBytes)
 	}
 	for segment := range strings.SplitSeq(string(l), "/") {
 		_, escaped, _ := strings.Cut(segment, "=")
@@ -68,7 +70,8 @@ func (l Limits) Decode() (decoded Permissions, _ error) {
 			decoded.WritePrefixes = append(decoded.WritePrefixes, prefix)
 		default:
 			return Permissions{}, fmt.Errorf(
-				"%.100q is no limit; expected %s, %sPREFIX or %sPREFIX, with a percent-encoded PREFIX that is not empty",
+				"%.100q is no limit; expected %s, %sPREFIX or %sPREFIX, with a percent-encoded PREFIX that is "+
+					"not empty",
 				segment, readAllSegment, readSegment, writeSegment)
 		}
 	}

@@ -32,7 +32,8 @@ type Policy struct {
 	readable, writable []kv.KeyRange
 }
 
-// NewPolicy returns nil if limits is empty. identity excludes limits, so that a client keeps its leases when they change.
+// NewPolicy returns nil if limits is empty. identity excludes limits, so that a client keeps its leases when they
+// change.
 func NewPolicy(identity string, limits Limits) *Policy {
 	if limits == "" {
 		return nil
@@ -47,7 +48,8 @@ func NewPolicy(identity string, limits Limits) *Policy {
 }
 
 // Check returns an error with kv.CodePermissionDenied unless the client may send request. It depends on no stored
-// state, so its answer reveals none. request need not be valid: each field is checked, and both branches of a transaction.
+// state, so its answer reveals none. request need not be valid: each field is checked, and both branches of a
+// transaction.
 func (p *Policy) Check(request *kv.Request) error {
 	if p == nil {
 		return nil
@@ -124,7 +126,8 @@ func (p *Policy) ownsLease(id kv.LeaseID) bool {
 func isCovered(keys kv.KeyRange, prefixes []kv.KeyRange) bool {
 	return slices.ContainsFunc(prefixes, func(prefix kv.KeyRange) bool {
 		return prefix.Contains(keys.Key) &&
-			(keys.IsSingleKey() || prefix.IsUnbounded() || !keys.IsUnbounded() && bytes.Compare(keys.End, prefix.End) <= 0)
+			(keys.IsSingleKey() || prefix.IsUnbounded() ||
+				!keys.IsUnbounded() && bytes.Compare(keys.End, prefix.End) <= 0)
 	})
 }
 

@@ -42,11 +42,14 @@ func TestPermittedRangeHoldsOnlyKeysOfThePrefix(t *testing.T) {
 		for _, key := range bounds {
 			for _, end := range bounds {
 				keys := kv.KeyRange{Key: []byte(key), End: []byte(end)}
-				isOutside := func(key string) bool { return keys.Contains([]byte(key)) && !strings.HasPrefix(key, prefix) }
+				isOutside := func(key string) bool {
+					return keys.Contains([]byte(key)) && !strings.HasPrefix(key, prefix)
+				}
 				expected := strings.HasPrefix(key, prefix) && !slices.ContainsFunc(stored, isOutside)
 				err := policy.Check(&kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: keys}}})
 				if (err == nil) != expected {
-					t.Fatalf("prefix %q, keys from %q to %q: the error is %v; expected permission: %t", prefix, key, end, err, expected)
+					t.Fatalf("prefix %q, keys from %q to %q: the error is %v; expected permission: %t", prefix, key,
+						end, err, expected)
 				}
 			}
 		}
@@ -113,7 +116,9 @@ func TestCheckKnowsEveryKindOfRequest(t *testing.T) {
 
 func TestInvalidLimitsAreRefusedAndPermitNothing(t *testing.T) {
 	tooLong := "read=" + Limits(strings.Repeat("a", MaxLimitsBytes))
-	for _, limits := range []Limits{"read=", "write=/a/", "read=a/", "read=%zz", "admin", "read-all=1", "read=a/write", tooLong} {
+	for _, limits := range []Limits{
+		"read=", "write=/a/", "read=a/", "read=%zz", "admin", "read-all=1", "read=a/write", tooLong,
+	} {
 		if _, err := limits.Decode(); err == nil || NewPolicy(identity, limits).AdmitRead(kv.SingleKey("a")) == nil {
 			t.Errorf("the limits %.40q were accepted, or permit a read", string(limits))
 		}
@@ -142,19 +147,26 @@ func TestGrantTriesAnotherIDWithAnotherRecordedReply(t *testing.T) {
 	if repeated != first || policy.Check(revoke) != nil {
 		t.Errorf("the grant returned %v, and its retry %v; expected one lease that the client owns", first, repeated)
 	}
-	if NewPolicy("client/site-1/search", "write=w").Check(revoke) == nil || NewPolicy(identity, "read-all").Check(revoke) == nil {
+	if NewPolicy("client/site-1/search", "write=w").Check(revoke) == nil ||
+		NewPolicy(identity, "read-all").Check(revoke) == nil {
 		t.Error("another client, or the same one without a writable prefix, may revoke the lease")
 	}
 }
 
 func BenchmarkPut(b *testing.B) {
-	request := &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte("/billing/invoices/1")}}, ID: kv.RequestID{Writer: 1}}
-	policies := map[string]*Policy{"unlimited": nil, "limited": newPolicy(b, Permissions{WritePrefixes: []string{"/a/", "/billing/"}})}
+	request := &kv.Request{
+		Op: kv.Op{Put: &kv.PutRequest{Key: []byte("/billing/invoices/1")}}, ID: kv.RequestID{Writer: 1},
+	}
+	policies := map[string]*Policy{
+		"unlimited": nil, "limited": newPolicy(b, Permissions{WritePrefixes: []string{"/a/", "/billing/"}}),
+	}
 	for name, policy := range policies {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				_, _ = policy.Do(b.Context(), request, func(context.Context, *kv.Request) (*kv.Response, error) { return nil, nil })
+				_, _ = policy.Do(b.Context(), request, func(context.Context, *kv.Request) (*kv.Response, error) {
+					return nil, nil
+				})
 			}
 		})
 	}

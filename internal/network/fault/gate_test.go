@@ -46,7 +46,7 @@ func connectPair(t *testing.T, gate *Gate) (gated, peer net.Conn) {
 	return gated, peer
 }
 
-func requireSilence(t *testing.T, conn net.Conn) {
+func requireNoMessage(t *testing.T, conn net.Conn) {
 	t.Helper()
 	testsupport.RequireNoError(t, conn.SetReadDeadline(time.Now().Add(quietInterval)))
 	if count, err := conn.Read(make([]byte, 16)); !errors.Is(err, os.ErrDeadlineExceeded) {
@@ -61,8 +61,8 @@ func TestPartitionHoldsInboundDataAndClose(t *testing.T) {
 	gate.SetBlocked(true)
 	_, err := peer.Write([]byte("data"))
 	testsupport.RequireNoError(t, errors.Join(err, peer.Close()))
-	requireSilence(t, gated)
-	requireSilence(t, gated)
+	requireNoMessage(t, gated)
+	requireNoMessage(t, gated)
 	gate.SetBlocked(false)
 	if data, err := io.ReadAll(gated); err != nil || string(data) != "data" {
 		t.Fatalf("read %q and %v after healing", data, err)
@@ -77,7 +77,8 @@ func TestPartitionHidesUnreadData(t *testing.T) {
 	for index, step := range []struct{ isBlocked, expected bool }{{true, false}, {false, true}, {false, false}} {
 		_, err = gated.Read(make([]byte, 1))
 		testsupport.RequireNoError(t, err)
-		if gate.SetBlocked(step.isBlocked); socket.HasUnreadData(gated) != step.expected {
+		gate.SetBlocked(step.isBlocked)
+		if socket.HasUnreadData(gated) != step.expected {
 			t.Errorf("after byte %d, HasUnreadData is not %t", index, step.expected)
 		}
 		gate.SetBlocked(false)
@@ -104,7 +105,7 @@ func TestPartitionHoldsWritesAndLocalClose(t *testing.T) {
 	if err := <-readResult; !errors.Is(err, net.ErrClosed) {
 		t.Fatalf("Read returned %v after Close", err)
 	}
-	requireSilence(t, peer)
+	requireNoMessage(t, peer)
 	gate.SetBlocked(false)
 	if data, err := io.ReadAll(peer); err != nil || len(data) > 0 {
 		t.Fatalf("read %q and %v; expected only the close", data, err)
@@ -175,7 +176,8 @@ func TestChangingFaultsKeepTheStreamIntact(t *testing.T) {
 			gate.SetDelay(time.Duration(random.IntN(2)*random.IntN(2000)) * time.Microsecond)
 			gate.SetBlocked(false)
 			count, _ := gated.Write(rest[:min(len(rest), 1+random.IntN(8000))])
-			if rest = rest[count:]; count == 0 {
+			rest = rest[count:]
+			if count == 0 {
 				return
 			}
 		}

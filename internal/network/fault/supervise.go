@@ -111,7 +111,8 @@ func armPoint(command Command, writeReport func(Report)) error {
 		swapPoint(command.Point, nil)
 		return nil
 	default:
-		return fmt.Errorf("unknown action %q for point %q; expected kill, pause, partition or disarm", command.Action, command.Point)
+		return fmt.Errorf("unknown action %q for point %q; expected kill, pause, partition or disarm", command.Action,
+			command.Point)
 	}
 	swapPoint(command.Point, func() {
 		writeReport(Report{Point: command.Point, Action: command.Action})

@@ -55,7 +55,8 @@ func TestCommandsSelectClasses(t *testing.T) {
 
 func TestPointFiresOnce(t *testing.T) {
 	var reports bytes.Buffer
-	executeLines(t, &reports, `{"point":"a","action":"partition","class":"link"}`, `{"point":"b","action":"partition"}`, `{"point":"b","action":"disarm"}`)
+	executeLines(t, &reports, `{"point":"a","action":"partition","class":"link"}`, `{"point":"b","action":"partition"}`,
+		`{"point":"b","action":"disarm"}`)
 	Reach("b")
 	Reach("a")
 	if !isBlocked(ClassLink) || isBlocked(ClassPeer) {
@@ -69,7 +70,9 @@ func TestPointFiresOnce(t *testing.T) {
 }
 
 func TestInvalidCommandsAreRefused(t *testing.T) {
-	for _, line := range []string{`{"class":"disk"}`, `{"delay_ns":-1}`, `{"point":"a"}`, `{"action":"kill"}`, `{"blocked":true}`, `{`} {
+	for _, line := range []string{
+		`{"class":"disk"}`, `{"delay_ns":-1}`, `{"point":"a"}`, `{"action":"kill"}`, `{"blocked":true}`, `{`,
+	} {
 		if Supervise(t.Context(), strings.NewReader(line), io.Discard) == nil {
 			t.Errorf("%s was accepted", line)
 		}

@@ -116,7 +116,10 @@ type connection struct {
 }
 
 func newConnection(raw net.Conn, own *Credentials, limiter *handshakeLimiter) *connection {
-	return &connection{Conn: raw, records: recordSocket{Conn: raw}, tryWriter: socket.NewTryWriter(raw), parker: socket.NewParker(raw), own: own, limiter: limiter}
+	return &connection{
+		Conn: raw, records: recordSocket{Conn: raw}, tryWriter: socket.NewTryWriter(raw), parker: socket.NewParker(raw),
+		own: own, limiter: limiter,
+	}
 }
 
 // NetConn returns the connection under TLS.
@@ -162,7 +165,8 @@ func (c *connection) runHandshake(ctx context.Context) error {
 		usage = x509.ExtKeyUsageServerAuth
 	}
 	var err error
-	if c.verified.chain, err = c.own.keys.Load().verifyChain(c.tls.ConnectionState().PeerCertificates, usage); err != nil {
+	if c.verified.chain, err = c.own.keys.Load().verifyChain(c.tls.ConnectionState().PeerCertificates,
+		usage); err != nil {
 		return err
 	}
 	peer, err := ReadIdentity(c.verified.chain[0])

@@ -48,7 +48,8 @@ func newPolicy(credentials *security.Credentials) security.Policy {
 }
 
 func startListener(t *testing.T, credentials *security.Credentials) net.Listener {
-	listener, err := newPolicy(credentials).Listen(network.ClassClient, "127.0.0.1:0", security.ProtocolGRPC, eastClients)
+	listener, err := newPolicy(credentials).Listen(network.ClassClient, "127.0.0.1:0", security.ProtocolGRPC,
+		eastClients)
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { listener.Close() })
 	return listener
@@ -97,20 +98,24 @@ func TestListenerRefusesUnauthenticatedClients(t *testing.T) {
 	loadCertificates := func(root string) []tls.Certificate {
 		securitytest.Issue(t, root, clientIdentity)
 		directory := filepath.Join(root, clientIdentity)
-		certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, security.CertificateFile), filepath.Join(directory, security.KeyFile))
+		certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, security.CertificateFile),
+			filepath.Join(directory, security.KeyFile))
 		testsupport.RequireNoError(t, err)
 		return []tls.Certificate{certificate}
 	}
 	valid, foreign := loadCertificates(root), loadCertificates(otherRoot)
 	exchangeWith := func(certificates []tls.Certificate, maxVersion uint16) error {
-		return exchangeText(tls.Dial("tcp", address, &tls.Config{Certificates: certificates, MaxVersion: maxVersion, InsecureSkipVerify: true}))
+		return exchangeText(tls.Dial("tcp", address,
+			&tls.Config{Certificates: certificates, MaxVersion: maxVersion, InsecureSkipVerify: true}))
 	}
 	// The first exchange also puts the valid certificate in the server's cache.
 	testsupport.RequireNoError(t, exchangeWith(valid, tls.VersionTLS13))
 	requireError(t, exchangeWith(valid, tls.VersionTLS12), "protocol version")
 	requireError(t, exchangeWith(nil, tls.VersionTLS13), "certificate required")
 	requireError(t, exchangeWith(foreign, tls.VersionTLS13), "bad certificate")
-	requireError(t, exchangeWith([]tls.Certificate{{Certificate: valid[0].Certificate, PrivateKey: foreign[0].PrivateKey}}, tls.VersionTLS13), "decrypting")
+	requireError(t,
+		exchangeWith([]tls.Certificate{{Certificate: valid[0].Certificate, PrivateKey: foreign[0].PrivateKey}},
+			tls.VersionTLS13), "decrypting")
 
 	plaintext, err := network.DialTCP(t.Context(), address)
 	testsupport.RequireNoError(t, err)
@@ -130,7 +135,8 @@ func TestDialerVerifiesServer(t *testing.T) {
 		"bridge/east/old": "the certificate is for bridge/east/old",
 		clientIdentity:    "incompatible key usage",
 	} {
-		requireError(t, exchangeText(dial(t.Context(), startEchoServer(t, securitytest.Issue(t, root, identity)))), expected)
+		requireError(t, exchangeText(dial(t.Context(), startEchoServer(t, securitytest.Issue(t, root, identity)))),
+			expected)
 	}
 	foreign := startEchoServer(t, securitytest.Issue(t, t.TempDir(), nodeIdentity))
 	requireError(t, exchangeText(dial(t.Context(), foreign)), "unknown authority")
@@ -157,7 +163,8 @@ func TestTryWriteKeepsOrderThroughFullSocket(t *testing.T) {
 		received, err = io.ReadAll(conn)
 		return err
 	})
-	conn, err := securitytest.Issue(t, root, clientIdentity).WrapDialer(network.DialTCP, eastNodes)(t.Context(), listener.Addr().String())
+	conn, err := securitytest.Issue(t, root, clientIdentity).WrapDialer(network.DialTCP, eastNodes)(t.Context(),
+		listener.Addr().String())
 	testsupport.RequireNoError(t, err)
 	writer, offset := socket.NewTryWriter(conn), 0
 	const batchBytes = 50_000
@@ -214,7 +221,8 @@ func connectPipe(raw pipeListener, listener net.Listener) (net.Conn, <-chan erro
 func TestStalledHandshakesDelayNoOtherAndTimeOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		root, raw := t.TempDir(), pipeListener{accepted: make(chan net.Conn, 1)}
-		listener := newPolicy(securitytest.Issue(t, root, nodeIdentity)).WrapListener(raw, security.ProtocolGRPC, eastClients)
+		listener := newPolicy(securitytest.Issue(t, root, nodeIdentity)).WrapListener(raw, security.ProtocolGRPC,
+			eastClients)
 		started := time.Now()
 		var stalled []<-chan error
 		for range 300 {
@@ -224,7 +232,8 @@ func TestStalledHandshakesDelayNoOtherAndTimeOut(t *testing.T) {
 			stalled = append(stalled, result)
 		}
 		conn, result := connectPipe(raw, listener)
-		_, err := securitytest.Issue(t, root, clientIdentity).WrapDialer(returnConnection(conn), eastNodes)(t.Context(), "")
+		_, err := securitytest.Issue(t, root, clientIdentity).WrapDialer(returnConnection(conn), eastNodes)(t.Context(),
+			"")
 		testsupport.RequireNoError(t, err)
 		testsupport.RequireNoError(t, <-result)
 		if waited := time.Since(started); waited != 0 {
@@ -248,7 +257,8 @@ func TestCachedCertificateStillExpires(t *testing.T) {
 		root, raw := t.TempDir(), pipeListener{accepted: make(chan net.Conn, 1)}
 		client := securitytest.Issue(t, root, clientIdentity)
 		time.Sleep(certs.Lifetime - time.Minute)
-		listener := newPolicy(securitytest.Issue(t, root, nodeIdentity)).WrapListener(raw, security.ProtocolGRPC, eastClients)
+		listener := newPolicy(securitytest.Issue(t, root, nodeIdentity)).WrapListener(raw, security.ProtocolGRPC,
+			eastClients)
 		runHandshake := func() error {
 			conn, result := connectPipe(raw, listener)
 			defer conn.Close()
@@ -292,7 +302,9 @@ func TestPlaintextStaysOnLoopback(t *testing.T) {
 }
 
 func FuzzIdentity(f *testing.F) {
-	for _, text := range []string{"east", "..", ".", "a/../b", "*", "%2F", "<b>\n", "?#", "node/east/old", "client//x"} {
+	for _, text := range []string{
+		"east", "..", ".", "a/../b", "*", "%2F", "<b>\n", "?#", "node/east/old", "client//x",
+	} {
 		f.Add(text, text)
 	}
 	f.Fuzz(func(t *testing.T, site, name string) {

@@ -68,7 +68,9 @@ func (c *Credentials) WrapEtcdListener(raw net.Listener, site string, logger *sl
 	if c == nil {
 		return raw, nil
 	}
-	refusals := &listener{Listener: raw, policy: Policy{Logger: logger}, refusalLog: rate.Sometimes{Interval: time.Second}}
+	refusals := &listener{
+		Listener: raw, policy: Policy{Logger: logger}, refusalLog: rate.Sometimes{Interval: time.Second},
+	}
 	getConfig := func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		keys := c.keys.Load()
 		config := &tls.Config{
@@ -150,7 +152,8 @@ func (c *etcdConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// readClientIdentity returns the zero Identity unless the peer's certificate has a client's identity, or an invalid one.
+// readClientIdentity returns the zero Identity unless the peer's certificate has a client's identity, or an invalid
+// one.
 func readClientIdentity(state tls.ConnectionState) (Identity, error) {
 	if len(state.PeerCertificates) == 0 {
 		return Identity{}, nil

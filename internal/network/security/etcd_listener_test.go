@@ -20,7 +20,8 @@ func TestEtcdListenerReloadsAndRefusesAnotherSite(t *testing.T) {
 	root, logger := t.TempDir(), slog.New(slog.DiscardHandler)
 	own := securitytest.Issue(t, root, nodeIdentity).GetIdentity()
 	getPath := func(name string) string { return filepath.Join(root, nodeIdentity, name) }
-	server, err := security.LoadEtcdCredentials(getPath(security.AuthorityFile), getPath(security.CertificateFile), getPath(security.KeyFile))
+	server, err := security.LoadEtcdCredentials(getPath(security.AuthorityFile), getPath(security.CertificateFile),
+		getPath(security.KeyFile))
 	testsupport.RequireNoError(t, err)
 	go server.FollowFiles(t.Context(), logger)
 	raw, err := net.Listen("tcp", "127.0.0.1:0")
@@ -47,7 +48,8 @@ func TestEtcdListenerReloadsAndRefusesAnotherSite(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	_, err = authority.Issue(certs.Request{Identity: own, Lifetime: 2 * certs.Lifetime, ForcesRenewal: true})
 	testsupport.RequireNoError(t, err)
-	renewedEnd, dialer := securitytest.Issue(t, root, nodeIdentity).GetValidity().End, securitytest.Issue(t, root, clientIdentity)
+	renewedEnd, dialer := securitytest.Issue(t, root, nodeIdentity).GetValidity().End,
+		securitytest.Issue(t, root, clientIdentity)
 	testsupport.WaitUntil(t, reloadTimeout, "a client sees the renewed certificate", func() bool {
 		testsupport.RequireNoError(t, callServer(dialer))
 		seen := dialer.ListValidities()

@@ -57,7 +57,8 @@ func ReadKeyFile(path string) ([]byte, error) {
 		return nil, err
 	}
 	if mode := status.Mode().Perm(); mode&0o037 != 0 {
-		return nil, fmt.Errorf("key %s has mode %04o, so other users can access it; run: chmod 600 %s", path, mode, path)
+		return nil, fmt.Errorf("key %s has mode %04o, so other users can access it; run: chmod 600 %s", path, mode,
+			path)
 	}
 	return os.ReadFile(path)
 }
@@ -76,7 +77,10 @@ func readKeySet(directory string, previous *keySet) (*keySet, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &keySet{contents: [][]byte{certificate, key, authority}, authority: x509.NewCertPool(), verified: map[verification]chain{}}
+	s := &keySet{
+		contents: [][]byte{certificate, key, authority}, authority: x509.NewCertPool(),
+		verified: map[verification]chain{},
+	}
 	if previous != nil && slices.EqualFunc(s.contents, previous.contents, bytes.Equal) {
 		return previous, nil
 	}
@@ -102,7 +106,9 @@ func (s *keySet) verifyChain(presented []*x509.Certificate, usage x509.ExtKeyUsa
 	if known != nil && time.Now().Before(known.findFirstToExpire().NotAfter) {
 		return known, nil
 	}
-	options := x509.VerifyOptions{Roots: s.authority, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	options := x509.VerifyOptions{
+		Roots: s.authority, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage},
+	}
 	for _, intermediate := range presented[1:] {
 		options.Intermediates.AddCert(intermediate)
 	}

@@ -114,7 +114,8 @@ func ParseIdentity(text string) (Identity, error) {
 func (i Identity) GetURI() *url.URL { return &url.URL{Scheme: uriScheme, Opaque: i.String()} }
 
 var errNoIdentity = errors.New(
-	"the certificate has no role; expected a URI such as cutover:client/SITE/NAME or spiffe://DOMAIN/cutover/client/SITE/NAME")
+	"the certificate has no role; expected a URI such as cutover:client/SITE/NAME or " +
+		"spiffe://DOMAIN/cutover/client/SITE/NAME")
 
 // ReadIdentity returns the identity in certificate, which it does not verify.
 // It refuses what might be meant as a limit and is none: a query, a fragment or a second identity.
@@ -144,7 +145,8 @@ func ReadIdentity(certificate *x509.Certificate) (Identity, error) {
 // Check returns an error unless i matches one of patterns.
 func (i Identity) Check(patterns ...Identity) error {
 	if slices.ContainsFunc(patterns, func(pattern Identity) bool {
-		return i.Role == pattern.Role && (pattern.Site == "" || i.Site == pattern.Site) && (pattern.Name == "" || i.Name == pattern.Name)
+		return i.Role == pattern.Role && (pattern.Site == "" || i.Site == pattern.Site) &&
+			(pattern.Name == "" || i.Name == pattern.Name)
 	}) {
 		return nil
 	}

@@ -14,17 +14,19 @@ const (
 	processorsPerSlot = 4
 	// A gateway gives them more, because the clients of a failed one wait for theirs.
 	gatewayProcessorsPerSlot = 2
-	// A slot rests once it owes minRest, which a timer can measure. maxRest bounds the effect of a descheduled handshake.
+	// A slot rests once it owes minRest, which a timer can measure. maxRest bounds the effect of a descheduled
+	// handshake.
 	minRest, maxRest = 2 * time.Millisecond, 10 * time.Millisecond
 )
 
 // handshakeLimiter keeps handshakes from using more than their share of the processors. A handshake
-// holds a slot only while it computes, so a peer that is slow or silent delays no other.
+// holds a slot only while it computes, so a peer that is slow or unresponsive delays no other.
 //
 // A free slot goes to the started handshake that has waited longest, or else to the newest
 // handshake: in a long queue the clients of the oldest ones have already timed out.
 type handshakeLimiter struct {
-	// restFactor is how long the only slot of a process with few processors stays unused, for each unit of time that it was held.
+	// restFactor is how long the only slot of a process with few processors stays unused, for each unit of time that it
+	// was held.
 	restFactor float64
 
 	mutex     sync.Mutex
@@ -36,7 +38,10 @@ type handshakeLimiter struct {
 
 func newHandshakeLimiter(processorsPerSlot int) *handshakeLimiter {
 	processorCount := runtime.GOMAXPROCS(0)
-	return &handshakeLimiter{freeCount: max(1, processorCount/processorsPerSlot), restFactor: max(0, float64(processorsPerSlot)/float64(processorCount)-1)}
+	return &handshakeLimiter{
+		freeCount:  max(1, processorCount/processorsPerSlot),
+		restFactor: max(0, float64(processorsPerSlot)/float64(processorCount)-1),
+	}
 }
 
 func (l *handshakeLimiter) acquire(ctx context.Context, isStarted bool) error {
@@ -72,7 +77,8 @@ func (l *handshakeLimiter) acquire(ctx context.Context, isStarted bool) error {
 func (l *handshakeLimiter) releaseAfterRest(heldDuration time.Duration) {
 	l.mutex.Lock()
 	rest := min(l.owedRest+time.Duration(l.restFactor*float64(heldDuration)), maxRest)
-	if l.owedRest = rest; rest >= minRest {
+	l.owedRest = rest
+	if rest >= minRest {
 		l.owedRest = 0
 	}
 	l.mutex.Unlock()

@@ -14,7 +14,8 @@ func TestSlotGoesToStartedThenNewestHandshakes(t *testing.T) {
 		cancelled, cancel := context.WithCancel(t.Context())
 		var order []int
 		for index, slot := range []handshakeSlot{
-			{ctx: t.Context()}, {ctx: t.Context(), isStarted: true}, {ctx: t.Context()}, {ctx: t.Context(), isStarted: true}, {ctx: cancelled},
+			{ctx: t.Context()}, {ctx: t.Context(), isStarted: true}, {ctx: t.Context()},
+			{ctx: t.Context(), isStarted: true}, {ctx: cancelled},
 		} {
 			go func() {
 				slot.limiter = limiter

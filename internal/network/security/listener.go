@@ -60,7 +60,8 @@ func (p Policy) CheckAddress(address string) error {
 	}
 	if p.Credentials == nil && !p.Insecure && !resolved.IP.IsLoopback() {
 		return fmt.Errorf("refusing to listen on %s without TLS, because it is not a loopback address; "+
-			"issue certificates with cutover certs and pass --identity, or pass --insecure to accept anyone who can reach it", address)
+			"issue certificates with cutover certs and pass --identity, or pass --insecure to accept anyone who can "+
+			"reach it", address)
 	}
 	return nil
 }
@@ -82,13 +83,16 @@ func ListURLs(served net.Listener, addresses ...string) []string {
 	return urls
 }
 
-// TrafficClass opens TCP listeners, as network.Class does. The client library links this package, and must not link that one.
+// TrafficClass opens TCP listeners, as network.Class does. The client library links this package, and must not link
+// that one.
 type TrafficClass interface {
 	Listen(address string) (net.Listener, error)
 }
 
 // Listen is class.Listen for peers that match one of accepted.
-func (p Policy) Listen(class TrafficClass, address string, protocol Protocol, accepted ...Identity) (net.Listener, error) {
+func (p Policy) Listen(
+	class TrafficClass, address string, protocol Protocol, accepted ...Identity,
+) (net.Listener, error) {
 	if err := p.CheckAddress(address); err != nil {
 		return nil, err
 	}
@@ -114,7 +118,9 @@ func (p Policy) WrapListener(raw net.Listener, protocol Protocol, accepted ...Id
 	if p.IsGateway {
 		limiter = newHandshakeLimiter(gatewayProcessorsPerSlot)
 	}
-	return &listener{Listener: raw, policy: p, config: config, limiter: limiter, refusalLog: rate.Sometimes{Interval: time.Second}}
+	return &listener{
+		Listener: raw, policy: p, config: config, limiter: limiter, refusalLog: rate.Sometimes{Interval: time.Second},
+	}
 }
 
 type listener struct {
@@ -139,6 +145,8 @@ func (l *listener) Accept() (net.Conn, error) {
 // logRefusal omits connections that merely closed, such as TCP health checks.
 func (l *listener) logRefusal(err error) {
 	if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, net.ErrClosed) {
-		l.refusalLog.Do(func() { l.policy.Logger.Warn("refused a connection", "listener", l.Addr().String(), "error", err) })
+		l.refusalLog.Do(func() {
+			l.policy.Logger.Warn("refused a connection", "listener", l.Addr().String(), "error", err)
+		})
 	}
 }

@@ -72,8 +72,10 @@ func startParkingPair(t *testing.T, useTLS bool) *parkingPair {
 	testsupport.RequireNoError(t, err)
 	defer listener.Close()
 	root := t.TempDir()
-	if listener = p.gate.WrapListener(listener); useTLS {
-		listener = newPolicy(securitytest.Issue(t, root, nodeIdentity)).WrapListener(listener, security.ProtocolGRPC, eastClients)
+	listener = p.gate.WrapListener(listener)
+	if useTLS {
+		listener = newPolicy(securitytest.Issue(t, root, nodeIdentity)).WrapListener(listener, security.ProtocolGRPC,
+			eastClients)
 	}
 	for range maxUnpolledCount/2 + 1 {
 		dialed, err := network.DialTCP(t.Context(), listener.Addr().String())
@@ -86,7 +88,8 @@ func startParkingPair(t *testing.T, useTLS bool) *parkingPair {
 		p.peerSocket, p.server = dialed, accepted
 	}
 	buffering := &bufferingConnection{Conn: p.peerSocket}
-	if p.peer = buffering; useTLS {
+	p.peer = buffering
+	if useTLS {
 		p.completeHandshake(root)
 	}
 	buffering.output, p.reader = &p.output, socket.NewReader(p.server)
@@ -106,9 +109,12 @@ func startParkingPair(t *testing.T, useTLS bool) *parkingPair {
 func (p *parkingPair) completeHandshake(root string) {
 	securitytest.Issue(p.t, root, clientIdentity)
 	directory := filepath.Join(root, clientIdentity)
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, security.CertificateFile), filepath.Join(directory, security.KeyFile))
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, security.CertificateFile),
+		filepath.Join(directory, security.KeyFile))
 	testsupport.RequireNoError(p.t, err)
-	client := tls.Client(p.peer, &tls.Config{Certificates: []tls.Certificate{certificate}, InsecureSkipVerify: true, KeyLogWriter: &p.keyLog})
+	client := tls.Client(p.peer, &tls.Config{
+		Certificates: []tls.Certificate{certificate}, InsecureSkipVerify: true, KeyLogWriter: &p.keyLog,
+	})
 	var handshake errgroup.Group
 	handshake.Go(client.Handshake)
 	_, err = security.GetPeer(p.server)
@@ -277,7 +283,8 @@ func TestCloseNotifyAfterDataEndsParkedReader(t *testing.T) {
 		p.queueData([]byte("first"))
 		p.queueData([]byte(last))
 		// CloseWrite leaves an expired write deadline.
-		testsupport.RequireNoError(t, errors.Join(p.peer.(*tls.Conn).CloseWrite(), p.peerSocket.SetWriteDeadline(time.Time{})))
+		testsupport.RequireNoError(t,
+			errors.Join(p.peer.(*tls.Conn).CloseWrite(), p.peerSocket.SetWriteDeadline(time.Time{})))
 		p.flushBytes(p.output.Len())
 		p.requireEnd(io.EOF.Error())
 	}
@@ -299,7 +306,7 @@ func expandLabel(t *testing.T, secret []byte, label string, length byte) []byte 
 
 func (p *parkingPair) getTrafficSecret() []byte {
 	if suite := p.peer.(*tls.Conn).ConnectionState().CipherSuite; suite != tls.TLS_AES_128_GCM_SHA256 {
-		p.t.Skipf("queueRecord does not implement %s", tls.CipherSuiteName(suite))
+		testsupport.SkipUnsupported(p.t, "queueRecord does not implement %s", tls.CipherSuiteName(suite))
 	}
 	_, entry, _ := strings.Cut(p.keyLog.String(), "CLIENT_TRAFFIC_SECRET_0")
 	secret, err := hex.DecodeString(strings.Fields(entry)[1])

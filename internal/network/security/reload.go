@@ -40,8 +40,10 @@ func (c *Credentials) reloadIfDue() {
 func (c *Credentials) checkOwnChain(own chain) error {
 	identity, err := ReadIdentity(own[0])
 	// The leases and the recorded replies of a client with limits are apart from those that it would have without.
-	if err == nil && (identity.OmitLimits() != c.identity.OmitLimits() || (identity.Limits == "") != (c.identity.Limits == "")) {
-		err = fmt.Errorf("the certificate is for %s, and the process runs as %s until it restarts", identity, c.identity)
+	if err == nil &&
+		(identity.OmitLimits() != c.identity.OmitLimits() || (identity.Limits == "") != (c.identity.Limits == "")) {
+		err = fmt.Errorf("the certificate is for %s, and the process runs as %s until it restarts", identity,
+			c.identity)
 	}
 	return errors.Join(err, c.revoked.Load().checkChain(own))
 }

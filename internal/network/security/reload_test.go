@@ -61,7 +61,8 @@ func TestRevocationEndsConnectionsOfEveryRenewal(t *testing.T) {
 	}
 	leaked, err := security.Load(leakedDirectory, identity)
 	testsupport.RequireNoError(t, err)
-	leakedConn, otherConn := dialEchoServer(t, leaked, address), dialEchoServer(t, securitytest.Issue(t, root, "client/east/other"), address)
+	leakedConn, otherConn := dialEchoServer(t, leaked, address),
+		dialEchoServer(t, securitytest.Issue(t, root, "client/east/other"), address)
 
 	authority, err := certs.OpenAuthority(root)
 	testsupport.RequireNoError(t, err)
@@ -69,7 +70,8 @@ func TestRevocationEndsConnectionsOfEveryRenewal(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	testsupport.RequireNoError(t, authority.Revoke(identity))
 	testsupport.WaitUntil(t, reloadTimeout, "the connection ends", func() bool { return echoText(leakedConn) != nil })
-	requireError(t, exchangeText(leaked.WrapDialer(network.DialTCP, eastNodes)(t.Context(), address)), "refused the certificate")
+	requireError(t, exchangeText(leaked.WrapDialer(network.DialTCP, eastNodes)(t.Context(), address)),
+		"refused the certificate")
 	testsupport.RequireNoError(t, echoText(otherConn))
 	dialEchoServer(t, securitytest.Issue(t, root, clientIdentity), address)
 	if _, err := os.Stat(filepath.Join(root, clientIdentity, security.RevocationFile)); err != nil {
@@ -131,7 +133,9 @@ func TestTruncatedRevocationFileKeepsItsKeysRevoked(t *testing.T) {
 	requireError(t, dialWithLeakedKey(), "refused the certificate")
 
 	testsupport.RequireNoError(t, os.Remove(filepath.Join(directory, security.RevocationFile)))
-	testsupport.WaitUntil(t, reloadTimeout, "the reload succeeds", func() bool { return server.GetReloadError() == nil })
+	testsupport.WaitUntil(t, reloadTimeout, "the reload succeeds", func() bool {
+		return server.GetReloadError() == nil
+	})
 	testsupport.RequireNoError(t, dialWithLeakedKey())
 }
 
@@ -147,8 +151,9 @@ func signPair(t *testing.T, parent *signedPair, serial int64, uri string) *signe
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	testsupport.RequireNoError(t, err)
 	template := &x509.Certificate{
-		SerialNumber: big.NewInt(serial), Subject: pkix.Name{CommonName: rand.Text()}, NotAfter: time.Now().Add(time.Hour),
-		IsCA: uri == "", BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+		SerialNumber: big.NewInt(serial), Subject: pkix.Name{CommonName: rand.Text()},
+		NotAfter: time.Now().Add(time.Hour),
+		IsCA:     uri == "", BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 	}
 	if uri != "" {
 		parsed, err := url.Parse(uri)
@@ -190,22 +195,30 @@ func TestOutsideAuthorityWithAnIntermediateAndACRL(t *testing.T) {
 	server := loadDirectory(serverDirectory)
 	go server.FollowFiles(t.Context(), slog.New(slog.DiscardHandler))
 	address := startEchoServer(t, server)
-	listed := dialEchoServer(t, loadDirectory(writeDirectory(5, "spiffe://example.test/cutover/client/east/app")), address)
+	listed := dialEchoServer(t, loadDirectory(writeDirectory(5, "spiffe://example.test/cutover/client/east/app")),
+		address)
 	other := dialEchoServer(t, loadDirectory(writeDirectory(6, "cutover:client/east/app")), address)
 
 	list, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
-		Number: big.NewInt(1), RevokedCertificateEntries: []x509.RevocationListEntry{{SerialNumber: big.NewInt(5), RevocationTime: time.Now()}},
+		Number: big.NewInt(1), RevokedCertificateEntries: []x509.RevocationListEntry{
+			{SerialNumber: big.NewInt(5), RevocationTime: time.Now()},
+		},
 	}, intermediate.certificate, intermediate.key)
 	testsupport.RequireNoError(t, err)
 	encoded := pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: list})
 	writeFile(t, serverDirectory, security.RevocationFile, []byte("\ufeff"), encoded)
-	testsupport.WaitUntil(t, reloadTimeout, "the listed connection ends", func() bool { return echoText(listed) != nil })
+	testsupport.WaitUntil(t, reloadTimeout, "the listed connection ends", func() bool {
+		return echoText(listed) != nil
+	})
 	testsupport.RequireNoError(t, echoText(other))
 	writeFile(t, serverDirectory, security.RevocationFile, root.encoded)
-	testsupport.WaitUntil(t, reloadTimeout, "the authority's connection ends", func() bool { return echoText(other) != nil })
+	testsupport.WaitUntil(t, reloadTimeout, "the authority's connection ends", func() bool {
+		return echoText(other) != nil
+	})
 
 	for expected, contents := range map[string][]byte{
-		"no PEM block": list, "only 1 are whole": slices.Concat(encoded[:60], []byte("\n"), encoded), "is revoked": intermediate.encoded,
+		"no PEM block": list, "only 1 are whole": slices.Concat(encoded[:60], []byte("\n"), encoded),
+		"is revoked": intermediate.encoded,
 	} {
 		writeFile(t, serverDirectory, security.RevocationFile, contents)
 		_, err := security.Load(serverDirectory, eastNodes)
@@ -233,7 +246,8 @@ func TestRevocationListOfVersion1IsAccepted(t *testing.T) {
 }
 
 func TestBindHostReplacesTheAdvertisedHost(t *testing.T) {
-	listener, err := security.Policy{BindHost: "127.0.0.1"}.Listen(network.ClassClient, "node.invalid:0", security.ProtocolGRPC)
+	listener, err := security.Policy{BindHost: "127.0.0.1"}.Listen(network.ClassClient, "node.invalid:0",
+		security.ProtocolGRPC)
 	testsupport.RequireNoError(t, err)
 	listener.Close()
 	requireError(t, security.Policy{BindHost: "0.0.0.0"}.CheckAddress("127.0.0.1:1"), "--insecure")

@@ -16,7 +16,8 @@ import (
 	"time"
 )
 
-// revocationList is one version of a RevocationFile. It has no signature to check: whoever can write it can write AuthorityFile.
+// revocationList is one version of a RevocationFile. It has no signature to check: whoever can write it can write
+// AuthorityFile.
 type revocationList struct {
 	contents []byte
 	// keys holds SubjectPublicKeyInfo, so that a revocation covers every renewal of a certificate.
@@ -61,8 +62,10 @@ func readRevocationList(directory string, previous *revocationList) (*revocation
 	}
 	for index := range blockCount {
 		var block *pem.Block
-		if block, rest = pem.Decode(rest); block == nil {
-			return nil, fmt.Errorf("%s has %d PEM blocks, of which only %d are whole", RevocationFile, blockCount, index)
+		block, rest = pem.Decode(rest)
+		if block == nil {
+			return nil, fmt.Errorf("%s has %d PEM blocks, of which only %d are whole", RevocationFile, blockCount,
+				index)
 		}
 		if err := list.addBlock(block); err != nil {
 			return nil, fmt.Errorf("%s, block %d: %w", RevocationFile, index+1, err)
@@ -96,7 +99,8 @@ func (l *revocationList) addBlock(block *pem.Block) error {
 func (l *revocationList) checkChain(verified chain) error {
 	for _, certificate := range verified {
 		if l.keys[string(certificate.RawSubjectPublicKeyInfo)] ||
-			len(l.serials) > 0 && l.serials[issuedSerial{string(certificate.RawIssuer), certificate.SerialNumber.String()}] {
+			len(l.serials) > 0 &&
+				l.serials[issuedSerial{string(certificate.RawIssuer), certificate.SerialNumber.String()}] {
 			return fmt.Errorf("the certificate of %.200q is revoked", certificate.Subject.CommonName)
 		}
 	}

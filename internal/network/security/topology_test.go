@@ -27,6 +27,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/test/securitytest"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -67,21 +68,17 @@ func (p topology) runUntilSuccess(t *testing.T, arguments ...string) (output str
 func (p topology) getDirectory(identity string) string { return filepath.Join(p.Plan.Certs, identity) }
 
 func TestTopologyWithTLS(t *testing.T) {
-	testsupport.SkipIfShort(t)
 	directory := t.TempDir()
-	config := testbed.Config{Binary: os.Args[0], Directory: directory, SiteCount: 1, Groups: []string{"billing"}, TLS: true}
-	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(t, err)
-	defer bed.Close()
-	monitor := testbed.StartMonitor(bed.Plan, securitytest.Issue(t, bed.Plan.Certs, "monitor/test"))
-	defer monitor.Close()
-	testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
+	bed := testsite.Start(t, testbed.Config{Directory: directory, Groups: []string{"billing"}, TLS: true})
+	testsite.StartMonitor(t, bed, securitytest.Issue(t, bed.Plan.Certs, "monitor/test"))
 	p := topology{Testbed: bed, planPath: filepath.Join(directory, testbed.PlanFile)}
 
 	t.Run("each listener admits only its identities", p.testListeners)
 	t.Run("stock client on a node", func(t *testing.T) { p.testStockClient(t, bed.Plan.Sites[0].Source.Endpoints[0]) })
 	t.Run("migration and audit", p.testMigration)
-	t.Run("stock client on the gateway", func(t *testing.T) { p.testStockClient(t, bed.Plan.Sites[0].Bridges[0].Gateway) })
+	t.Run("stock client on the gateway", func(t *testing.T) {
+		p.testStockClient(t, bed.Plan.Sites[0].Bridges[0].Gateway)
+	})
 }
 
 // getPeerAddress returns the Raft address of the first process of role.
@@ -93,7 +90,8 @@ func (p topology) getPeerAddress(role testbed.Role) string {
 }
 
 func (p topology) testListeners(t *testing.T) {
-	const client, bridge, source, target = "client/site-1/default", "bridge/site-1/bridge-1", "node/site-1/source", "node/site-1/target"
+	const client, bridge, source, target = "client/site-1/default", "bridge/site-1/bridge-1", "node/site-1/source",
+		"node/site-1/target"
 	const orchestrator, operator, monitor = "orchestrator", "operator/default", "monitor/default"
 	site := p.Plan.Sites[0]
 	admitted := map[string][]string{
@@ -107,9 +105,13 @@ func (p topology) testListeners(t *testing.T) {
 		p.Plan.Orchestrators[0]:                    {operator, monitor, orchestrator},
 		p.getPeerAddress(testbed.RoleOrchestrator): {orchestrator},
 	}
-	for _, identity := range []string{client, bridge, source, target, orchestrator, operator, monitor, "client/other/default", "bridge/other/bridge-1", "node/other/source"} {
+	for _, identity := range []string{
+		client, bridge, source, target, orchestrator, operator, monitor, "client/other/default",
+		"bridge/other/bridge-1", "node/other/source",
+	} {
 		dial := securitytest.Issue(t, p.Plan.Certs, identity).WrapDialer(network.DialTCP,
-			security.Identity{Role: security.RoleNode}, security.Identity{Role: security.RoleBridge}, certs.Orchestrator)
+			security.Identity{Role: security.RoleNode}, security.Identity{Role: security.RoleBridge},
+			certs.Orchestrator)
 		for address, identities := range admitted {
 			expected := slices.Contains(identities, identity)
 			// A Raft listener allows a handshake 1 s, which a busy machine may exceed.
@@ -126,7 +128,8 @@ func (p topology) testListeners(t *testing.T) {
 				}
 				_ = conn.SetReadDeadline(time.Now().Add(timeout))
 				_, err = io.ReadAll(conn)
-				if isRefused := err != nil && strings.Contains(err.Error(), "refused the certificate"); isRefused == expected {
+				if isRefused := err != nil &&
+					strings.Contains(err.Error(), "refused the certificate"); isRefused == expected {
 					return fmt.Errorf("%s at %s got %w; expected admission to be %t", identity, address, err, expected)
 				}
 				return nil
@@ -137,7 +140,8 @@ func (p topology) testListeners(t *testing.T) {
 
 func (p topology) testStockClient(t *testing.T, address string) {
 	directory := p.getDirectory("client/site-1/default")
-	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, security.CertificateFile), filepath.Join(directory, security.KeyFile))
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, security.CertificateFile),
+		filepath.Join(directory, security.KeyFile))
 	testsupport.RequireNoError(t, err)
 	authority, err := os.ReadFile(filepath.Join(directory, security.AuthorityFile))
 	testsupport.RequireNoError(t, err)
@@ -176,7 +180,8 @@ func (p topology) testMigration(t *testing.T) {
 	alice := p.getDirectory("operator/alice")
 	_, err := runCommand(t.Context(), "pause", "--plan", p.planPath, "--identity", p.getDirectory("monitor/default"))
 	requireError(t, err, "only an operator may order a step")
-	_, err = runCommand(t.Context(), "pause", "--plan", p.planPath, "--identity", p.getDirectory("client/site-1/default"))
+	_, err = runCommand(t.Context(), "pause", "--plan", p.planPath, "--identity",
+		p.getDirectory("client/site-1/default"))
 	requireError(t, err, "the certificate is for client/site-1/default")
 	const forgedRow = "x\n2001-01-01T00:00:00Z\toperator/bob\x1b[2J"
 	_, err = runCommand(t.Context(), "move", forgedRow, "--plan", p.planPath, "--identity", alice)
@@ -192,7 +197,8 @@ func (p topology) testMigration(t *testing.T) {
 	testsupport.RequireNoError(t, json.Unmarshal([]byte(p.runUntilSuccess(t, "audit", "--json")), &records))
 	var lines []string
 	for _, record := range records {
-		if record.Site != "site-1" || record.Time.IsZero() || record.Identity != "orchestrator" && !strings.HasPrefix(record.Address, "127.") {
+		if record.Site != "site-1" || record.Time.IsZero() || record.Identity != "orchestrator" &&
+			!strings.HasPrefix(record.Address, "127.") {
 			t.Errorf("audit record %+v is incomplete", record)
 		}
 		lines = append(lines, fmt.Sprintf("%s %s: %s", record.Identity, record.Outcome, record.Step))
@@ -243,9 +249,12 @@ sites:
 	root := filepath.Join(directory, "certs")
 	_, err := runCommand(ctx, "certs", "--plan", planPath, "--dir", root)
 	testsupport.RequireNoError(t, err)
-	_, err = runCommand(ctx, strings.Fields(node+"--listen 127.0.0.1:0 --peers n1=127.0.0.1:0 --identity "+root+"/node/east/new")...)
+	_, err = runCommand(ctx,
+		strings.Fields(node+"--listen 127.0.0.1:0 --peers n1=127.0.0.1:0 --identity "+root+"/node/east/new")...)
 	requireError(t, err, "the certificate is for node/east/new; expected one of [node/*/old]")
-	for identity, expected := range map[string]string{"node/east/old": "a server's identity", "client/west/app": "no site", "operator": "not an identity"} {
+	for identity, expected := range map[string]string{
+		"node/east/old": "a server's identity", "client/west/app": "no site", "operator": "not an identity",
+	} {
 		_, err = runCommand(ctx, "certs", "--plan", planPath, "--dir", root, identity)
 		requireError(t, err, expected)
 	}

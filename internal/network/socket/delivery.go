@@ -5,7 +5,8 @@ import "time"
 // Delivery describes how far the peer's kernel has acknowledged the bytes that were written to a TCP connection.
 type Delivery struct {
 	WrittenBytes, AcknowledgedBytes uint64
-	// SentCount is the number of segments with data, and LostCount that of the retransmissions that were no duplicates. Both wrap around.
+	// SentCount is the number of segments with data, and LostCount that of the retransmissions that were no duplicates.
+	// Both wrap around.
 	SentCount, LostCount uint32
 	// IsInFlight means that a segment has been sent and not acknowledged.
 	IsInFlight bool

@@ -15,10 +15,11 @@ const (
 	maxHighDescriptor   = 1 << 17
 )
 
-// CloseFirstAtExit makes the peer of conn learn early that this process has died. Linux closes a dead process's sockets from
-// the highest descriptor down, at about 20 µs each, so one that is older than 10,000 clients stays open for 200 ms. A duplicate
-// at a high descriptor moves it to the front. The socket stays open until release has been called.
-// conn may be wrapped as for MarkClient. If that has marked it, or it has no socket, or no high descriptor is free, nothing changes.
+// CloseFirstAtExit makes the peer of conn learn early that this process has died. Linux closes a dead process's sockets
+// from the highest descriptor down, at about 20 µs each, so one that is older than 10,000 clients stays open for 200
+// ms. A duplicate at a high descriptor moves it to the front. The socket stays open until release has been called. conn
+// may be wrapped as for MarkClient. If that has marked it, or it has no socket, or no high descriptor is free, nothing
+// changes.
 func CloseFirstAtExit(conn net.Conn) (release func()) {
 	release = func() {}
 	if !isClient(conn) {
@@ -49,7 +50,8 @@ func CloseListenerFirstAtExit(listener syscall.Conn) (release func()) {
 func duplicateHigh(descriptor uintptr) (release func()) {
 	var limit unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // It fails only for an invalid resource.
-	duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, maxHighDescriptor))-highDescriptorCount)
+	duplicate, err := unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC,
+		int(min(limit.Cur, maxHighDescriptor))-highDescriptorCount)
 	if err != nil {
 		return func() {}
 	}

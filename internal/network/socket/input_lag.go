@@ -19,8 +19,9 @@ var (
 // GetInputLag returns how far this process is behind the input of its connections, because it is short of CPU
 // or has been paused. It is 0 in a process that keeps up, and makes no system call.
 //
-// A peer has missed a deadline only if that precedes time.Now().Add(-GetInputLag()): its message may be unread otherwise.
-// That time keeps advancing in a lasting overload, so a failed peer is still detected. See journal/input-lag.md.
+// A peer has missed a deadline only if that precedes time.Now().Add(-GetInputLag()): its message may be unread
+// otherwise. That time keeps advancing in a lasting overload, so a failed peer is still detected. See
+// journal/input-lag.md.
 func GetInputLag() time.Duration { return inputMeter.GetLag(time.Since(clockOrigin)) }
 
 // inputMonitor counts the callers of MonitorInput.

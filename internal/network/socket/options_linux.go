@@ -14,7 +14,8 @@ import (
 func DelayAcks(conn net.Conn) {
 	controlSocket(conn, func(descriptor uintptr) {
 		var isQuick int32
-		_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+		_, _, _ = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK,
+			uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
 	})
 }
 
@@ -28,8 +29,9 @@ func UseLinearTimeouts(conn net.Conn) {
 	})
 }
 
-// LimitUnsentBytes makes a write to conn wait while the kernel holds byteCount unsent bytes, which no urgent message can pass.
-// The default is the whole send buffer, of up to megabytes. Bytes in flight do not count. conn may be wrapped as for MarkClient.
+// LimitUnsentBytes makes a write to conn wait while the kernel holds byteCount unsent bytes, which no urgent message
+// can pass. The default is the whole send buffer, of up to megabytes. Bytes in flight do not count. conn may be wrapped
+// as for MarkClient.
 func LimitUnsentBytes(conn net.Conn, byteCount int) {
 	controlSocket(conn, func(descriptor uintptr) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, byteCount)
@@ -50,12 +52,14 @@ func GetStatistics(conn net.Conn) (statistics Statistics) {
 	return statistics
 }
 
-// setMinRetransmissionTimeout replaces the 200 ms that Linux adds to the round trip before it repeats a segment whose loss no later
-// one reveals. Both ends must call it, because it also shortens delayed ACKs, which the other end would take for losses. It has an
-// effect from Linux 6.15, if timeout is at least four of the kernel's ticks. conn may be wrapped as for MarkClient.
+// setMinRetransmissionTimeout replaces the 200 ms that Linux adds to the round trip before it repeats a segment whose
+// loss no later one reveals. Both ends must call it, because it also shortens delayed ACKs, which the other end would
+// take for losses. It has an effect from Linux 6.15, if timeout is at least four of the kernel's ticks. conn may be
+// wrapped as for MarkClient.
 func setMinRetransmissionTimeout(conn net.Conn, timeout time.Duration) {
 	controlSocket(conn, func(descriptor uintptr) {
-		if unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_DELACK_MAX_US, int(timeout.Microseconds()/2)) == nil {
+		if unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_DELACK_MAX_US,
+			int(timeout.Microseconds()/2)) == nil {
 			_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_RTO_MIN_US, int(timeout.Microseconds()))
 		}
 	})

@@ -54,7 +54,8 @@ func TestStatisticsCountSentSegments(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if actual := socket.GetStatistics(dialed); actual.SentCount-actual.RetransmittedCount != messageCount || actual.RoundTrip <= 0 {
+	if actual := socket.GetStatistics(dialed); actual.SentCount-actual.RetransmittedCount != messageCount ||
+		actual.RoundTrip <= 0 {
 		t.Errorf("the statistics are %+v; expected %d first transmissions and a round trip", actual, messageCount)
 	}
 	_ = dialed.Close()

@@ -77,7 +77,8 @@ func TestReaderParksOnlyWhenEmptyAndReleasesItsBuffers(t *testing.T) {
 		}
 		reader.Discard(len(data))
 		isParked := reader.ParkRead(nil)
-		if hasBuffer := reader.idleBuffer != nil || reader.burstBuffer != nil || reader.unread != nil; !isParked || hasBuffer {
+		if hasBuffer := reader.idleBuffer != nil || reader.burstBuffer != nil || reader.unread != nil; !isParked ||
+			hasBuffer {
 			t.Fatalf("isParked=%t and hasBuffer=%t; expected true and false", isParked, hasBuffer)
 		}
 	}

@@ -30,8 +30,8 @@ type poller struct {
 	// wakeSet is an epoll instance that the runtime watches. It holds socketSet, armed only while
 	// the poller blocks, so that a message wakes no thread at other times.
 	wakeSet *os.File
-	// peerSet is the epoll instance of the sockets of MarkPeer. The runtime watches it, so their messages wait for no interval.
-	// But it does so only on an idle processor, or every 10 ms, so each poll of socketSet includes peerSet.
+	// peerSet is the epoll instance of the sockets of MarkPeer. The runtime watches it, so their messages wait for no
+	// interval. But it does so only on an idle processor, or every 10 ms, so each poll of socketSet includes peerSet.
 	peerSet int
 
 	mutex sync.Mutex
@@ -82,7 +82,9 @@ func (s *polledSocket) open(descriptor uintptr, isPeer bool) error {
 	p.sockets = append(p.sockets, make([]*polledSocket, max(0, duplicate+1-len(p.sockets)))...)
 	p.sockets[duplicate] = s
 	p.mutex.Unlock()
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(duplicate)}
+	event := unix.EpollEvent{
+		Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(duplicate),
+	}
 	if err := unix.EpollCtl(set, unix.EPOLL_CTL_ADD, duplicate, &event); err != nil {
 		s.release(duplicate)
 		return err
@@ -147,7 +149,8 @@ func (p *poller) watchPeers() {
 
 // pollEvents fills events without blocking, and returns their number.
 func pollEvents(set uintptr, events []unix.EpollEvent) int {
-	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, set, uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	count, _, errno := syscall.RawSyscall6(unix.SYS_EPOLL_PWAIT, set, uintptr(unsafe.Pointer(&events[0])),
+		uintptr(len(events)), 0, 0, 0)
 	if errno != 0 {
 		return 0
 	}
@@ -161,7 +164,8 @@ func (p *poller) dispatchEvents(set int, events []unix.EpollEvent) int {
 	defer p.mutex.Unlock()
 	for _, event := range events {
 		if s := p.sockets[event.Fd]; s != nil {
-			s.handleEvent(event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0, event.Events&unix.EPOLLIN != 0)
+			s.handleEvent(event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0,
+				event.Events&unix.EPOLLIN != 0)
 		}
 	}
 	return len(events)
@@ -171,7 +175,8 @@ func (p *poller) dispatchEvents(set int, events []unix.EpollEvent) int {
 func (p *poller) waitForEvent(events []unix.EpollEvent) {
 	raw, _ := p.wakeSet.SyscallConn()
 	_ = raw.Control(func(wakeSet uintptr) {
-		_ = unix.EpollCtl(int(wakeSet), unix.EPOLL_CTL_MOD, p.socketSet, &unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
+		_ = unix.EpollCtl(int(wakeSet), unix.EPOLL_CTL_MOD, p.socketSet,
+			&unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLONESHOT})
 	})
 	_ = raw.Read(func(wakeSet uintptr) bool { return pollEvents(wakeSet, events) > 0 })
 }

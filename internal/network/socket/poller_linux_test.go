@@ -80,7 +80,8 @@ func pollConnection(t *testing.T, conn *net.TCPConn) *rawConnection {
 	c := markClient(t, conn)
 	testsupport.RequireNoError(t, c.SetReadDeadline(time.Unix(1, 0)))
 	if _, err := c.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) || !isPolled(c) {
-		t.Fatalf("Read returned %v with polled=%t; expected the earlier deadline to apply to a polled socket", err, isPolled(c))
+		t.Fatalf("Read returned %v with polled=%t; expected the earlier deadline to apply to a polled socket", err,
+			isPolled(c))
 	}
 	testsupport.RequireNoError(t, c.SetReadDeadline(time.Time{}))
 	return c
@@ -247,20 +248,23 @@ func TestCloseAndResetEndPolledCalls(t *testing.T) {
 func TestSwitchToThePollerWaitsForABlockedWrite(t *testing.T) {
 	reachUnpolledLimit(t)
 	client, peer := openPair(t)
-	testsupport.RequireNoError(t, errors.Join(client.SetWriteBuffer(128<<10), peer.SetDeadline(time.Now().Add(hangTimeout))))
+	testsupport.RequireNoError(t,
+		errors.Join(client.SetWriteBuffer(128<<10), peer.SetDeadline(time.Now().Add(hangTimeout))))
 	c, data := markClient(t, client), generateBytes(16<<20)
 	var writer errgroup.Group
 	writer.Go(func() error { _, err := c.Write(data); return err })
 	received := make([]byte, len(data))
 	_, err := io.ReadFull(peer, received[:1])
 	testsupport.RequireNoError(t, err)
-	if drainConnection(t, c, peer); isPolled(c) {
+	drainConnection(t, c, peer)
+	if isPolled(c) {
 		t.Fatal("the socket moved to the poller during a Write")
 	}
 	_, err = io.ReadFull(peer, received[1:])
 	testsupport.RequireNoError(t, errors.Join(err, writer.Wait()))
 	// The byte of this call arrives before the switch, and the previous Read has set isDrained.
-	if drainConnection(t, c, peer); !isPolled(c) || !bytes.Equal(received, data) {
+	drainConnection(t, c, peer)
+	if !isPolled(c) || !bytes.Equal(received, data) {
 		t.Fatalf("polled=%t; expected true, and the bytes that were sent", isPolled(c))
 	}
 }
@@ -314,13 +318,15 @@ func TestGRPCOverPolledConnections(t *testing.T) {
 	grpc_health_v1.RegisterHealthServer(server, checker)
 	go func() { _ = server.Serve(markingListener{listener, accepted}) }()
 	defer server.Stop()
-	client, err := grpc.NewClient("passthrough:///"+listener.Addr().String(), grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	client, err := grpc.NewClient("passthrough:///"+listener.Addr().String(),
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
 	testsupport.RequireNoError(t, err)
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	defer cancel()
 	for range 5 {
-		_, err := grpc_health_v1.NewHealthClient(client).Check(ctx, &grpc_health_v1.HealthCheckRequest{Service: serviceName})
+		_, err := grpc_health_v1.NewHealthClient(client).Check(ctx,
+			&grpc_health_v1.HealthCheckRequest{Service: serviceName})
 		testsupport.RequireNoError(t, err)
 	}
 	if !isPolled(<-accepted) {

@@ -33,7 +33,8 @@ type rawConnection struct {
 	net.Conn
 	raw            syscall.RawConn
 	reader, writer transfer
-	// polled is set with all three mutexes held. It points to polledStorage, because a separate allocation costs a cache miss.
+	// polled is set with all three mutexes held. It points to polledStorage, because a separate allocation costs a
+	// cache miss.
 	polled        *polledSocket
 	polledStorage polledSocket
 	// shouldPoll tells the next Read to hand the socket to the poller.
@@ -80,7 +81,8 @@ func WrapRaw(conn net.Conn) net.Conn {
 }
 
 // MarkClient says that conn is one of possibly thousands between clients and a server. Its reads may then be batched
-// with theirs, behind the process's other connections. A wrapper of a WrapRaw result needs a NetConn method, as tls.Conn has.
+// with theirs, behind the process's other connections. A wrapper of a WrapRaw result needs a NetConn method, as
+// tls.Conn has.
 func MarkClient(conn net.Conn) {
 	if c := findRawConnection(conn); c != nil {
 		c.monitorInput()
@@ -141,11 +143,13 @@ func (c *rawConnection) startPolling() {
 // attempt returns false to wait until the descriptor is ready.
 func (t *transfer) attempt(descriptor uintptr) bool {
 	for {
-		count, _, errno := syscall.RawSyscall6(t.trap, descriptor, uintptr(unsafe.Pointer(&t.data[0])), uintptr(len(t.data)), 0, 0, 0)
+		count, _, errno := syscall.RawSyscall6(t.trap, descriptor, uintptr(unsafe.Pointer(&t.data[0])),
+			uintptr(len(t.data)), 0, 0, 0)
 		if errno == syscall.EINTR {
 			continue
 		}
-		if t.count, t.errno = int(count), errno; errno != 0 {
+		t.count, t.errno = int(count), errno
+		if errno != 0 {
 			t.count = 0
 		}
 		return errno != syscall.EAGAIN || !t.mayWait
@@ -208,7 +212,8 @@ func (c *rawConnection) Write(data []byte) (int, error) {
 	written := 0
 	for written < len(data) {
 		count, err := c.writePart(data[written:], true)
-		if written += count; err != nil {
+		written += count
+		if err != nil {
 			return written, err
 		}
 	}
@@ -249,7 +254,8 @@ func (c *rawConnection) SetDeadline(deadline time.Time) error {
 func (c *rawConnection) SetReadDeadline(deadline time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.readDeadline = convertDeadline(deadline); c.polled != nil {
+	c.readDeadline = convertDeadline(deadline)
+	if c.polled != nil {
 		c.polled.reads.setDeadline(c.readDeadline)
 		return nil
 	}
@@ -259,7 +265,8 @@ func (c *rawConnection) SetReadDeadline(deadline time.Time) error {
 func (c *rawConnection) SetWriteDeadline(deadline time.Time) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.writeDeadline = convertDeadline(deadline); c.polled != nil {
+	c.writeDeadline = convertDeadline(deadline)
+	if c.polled != nil {
 		c.polled.writes.setDeadline(c.writeDeadline)
 		return nil
 	}

@@ -74,7 +74,8 @@ func (r *Reader) selectBuffer(count int) []byte {
 
 // releaseBurstBuffer requires that nothing is unread.
 func (r *Reader) releaseBurstBuffer() {
-	if r.unread = nil; r.burstBuffer != nil {
+	r.unread = nil
+	if r.burstBuffer != nil {
 		burstBufferPool.Put(r.burstBuffer)
 		r.burstBuffer = nil
 	}
@@ -85,7 +86,8 @@ func (r *Reader) ParkRead(resume func()) bool {
 	if len(r.unread) > 0 {
 		return false
 	}
-	if r.releaseBurstBuffer(); r.idleBuffer != nil {
+	r.releaseBurstBuffer()
+	if r.idleBuffer != nil {
 		idleBufferPool.Put(r.idleBuffer)
 		r.idleBuffer = nil
 	}

@@ -1,22 +1,26 @@
 package socket
 
 import (
-	"net"
 	"sync/atomic"
 	"time"
 )
 
-// minStatisticsInterval bounds the system calls of a busy connection.
-const minStatisticsInterval = 100 * time.Millisecond
+const (
+	// minStatisticsInterval bounds the system calls of a busy connection.
+	minStatisticsInterval = 100 * time.Millisecond
+	// maxCountedClientCount bounds those of a process. That many quiet clients are a sufficient sample.
+	maxCountedClientCount = 2048
+)
 
 var responsiveSentCount, responsiveRetransmittedCount atomic.Uint64
 
 // isCountingSegments spares a process that never asks for the counts their system calls.
 var isCountingSegments atomic.Bool
 
-// GetResponsiveCounts returns the segments that the connections of WrapRaw have sent, and the retransmissions among them that replaced a lost segment.
-// A segment counts once its connection has received data afterwards, so those to a failed host never do.
-// Those of MarkPeer do not count: one peer with a faulty link would cause the losses of a large share of them.
+// GetResponsiveCounts returns the segments that the connections of WrapRaw have sent, and the retransmissions among
+// them that replaced a lost segment. A segment counts once its connection has received data afterwards, so those to a
+// failed host never do. Those of MarkPeer do not count: one peer with a faulty link would cause the losses of a large
+// share of them. With many clients, only a sample counts.
 func GetResponsiveCounts() (sentCount, retransmittedCount uint64) {
 	isCountingSegments.Store(true)
 	return responsiveSentCount.Load(), responsiveRetransmittedCount.Load()
@@ -28,8 +32,10 @@ type segmentCounter struct {
 	countedAt time.Time
 }
 
-func (c *segmentCounter) recordResponse(conn net.Conn) {
-	if !isCountingSegments.Load() || time.Since(c.countedAt) < minStatisticsInterval {
+func (c *segmentCounter) recordResponse(conn *rawConnection) {
+	stride := int(1 + clientConnectionCount.Load()/maxCountedClientCount)
+	if !isCountingSegments.Load() || conn.polledStorage.descriptor%stride != 0 ||
+		time.Since(c.countedAt) < minStatisticsInterval {
 		return
 	}
 	c.countedAt = time.Now()

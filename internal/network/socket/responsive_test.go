@@ -16,7 +16,10 @@ func TestSpuriousRetransmissionsAreNoLoss(t *testing.T) {
 		"all spurious":              {5, 5, 0},
 		"duplicated by the network": {1, 4, 0},
 	} {
-		current := Statistics{RetransmittedCount: previous.RetransmittedCount + test.retransmittedCount, DuplicateCount: previous.DuplicateCount + test.duplicateCount}
+		current := Statistics{
+			RetransmittedCount: previous.RetransmittedCount + test.retransmittedCount,
+			DuplicateCount:     previous.DuplicateCount + test.duplicateCount,
+		}
 		if actual := countLostSegments(previous, current); actual != test.expected {
 			t.Errorf("%s: %d segments count as lost, expected %d", name, actual, test.expected)
 		}

@@ -67,7 +67,8 @@ func TestTryWriteStopsAtAFullSocket(t *testing.T) {
 		count = writer.TryWrite(data)
 	}
 	_ = conn.Close()
-	if readBytes, err := io.Copy(io.Discard, peer); err != nil || writtenBytes == 0 || readBytes != int64(writtenBytes) {
+	if readBytes, err := io.Copy(io.Discard, peer); err != nil || writtenBytes == 0 ||
+		readBytes != int64(writtenBytes) {
 		t.Fatalf("wrote %d bytes, and read %d with error %v", writtenBytes, readBytes, err)
 	}
 }

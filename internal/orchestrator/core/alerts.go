@@ -17,7 +17,7 @@ type AlertKind string
 const (
 	AlertMemberMissing      AlertKind = "member_missing"
 	AlertRestoreNeeded      AlertKind = "restore_needed"
-	AlertUnproven           AlertKind = "unproven"
+	AlertUnverified         AlertKind = "unproven"
 	AlertQuarantined        AlertKind = "quarantined"
 	AlertDatabaseFull       AlertKind = "database_full"
 	AlertDatabaseNearlyFull AlertKind = "database_nearly_full"
@@ -33,7 +33,8 @@ const (
 const (
 	// nearlyFullPercent is the share of the database's limit past which AlertDatabaseNearlyFull is raised.
 	nearlyFullPercent = 85
-	databaseRemedy    = "delete keys and compact, or restart the nodes with more memory or a higher --max-database-bytes"
+	databaseRemedy    = "delete keys and compact, " +
+		"or restart the nodes with more memory or a higher --max-database-bytes"
 )
 
 // Alert is a condition that needs the operator.
@@ -47,21 +48,21 @@ type Alert struct {
 // alertChecks holds each kind's check, most urgent first. A failed check raises the alert.
 var alertChecks = []struct {
 	kind  AlertKind
-	check func(*statusFacts) *refusal
+	check func(*observedStatus) *refusal
 }{
-	{AlertRestoreNeeded, (*statusFacts).checkDisksAreOriginals},
-	{AlertMemberMissing, (*statusFacts).checkMembersAnswer},
-	{AlertUnproven, (*statusFacts).checkVouching},
-	{AlertQuarantined, (*statusFacts).checkQuarantineIsFinal},
-	{AlertDatabaseFull, (*statusFacts).checkDatabaseHasSpace},
-	{AlertDiskFull, (*statusFacts).checkDisksHaveSpace},
-	{AlertCopyMismatched, (*statusFacts).checkCopyMatches},
-	{AlertSeedRefused, (*statusFacts).checkReseed},
-	{AlertMirrorUnknown, (*statusFacts).checkMirrorReported},
-	{AlertGatewayDown, (*statusFacts).checkGateways},
-	{AlertDatabaseNearlyFull, (*statusFacts).checkDatabaseHeadroom},
-	{AlertMembersDiffer, (*statusFacts).checkMemberships},
-	{AlertPlanDiffers, (*statusFacts).checkPlan},
+	{AlertRestoreNeeded, (*observedStatus).checkDisksAreOriginals},
+	{AlertMemberMissing, (*observedStatus).checkMembersAnswer},
+	{AlertUnverified, (*observedStatus).checkVerification},
+	{AlertQuarantined, (*observedStatus).checkQuarantineIsFinal},
+	{AlertDatabaseFull, (*observedStatus).checkDatabaseHasSpace},
+	{AlertDiskFull, (*observedStatus).checkDisksHaveSpace},
+	{AlertCopyMismatched, (*observedStatus).checkCopyMatches},
+	{AlertSeedRefused, (*observedStatus).checkReseed},
+	{AlertMirrorUnknown, (*observedStatus).checkMirrorReported},
+	{AlertGatewayDown, (*observedStatus).checkGateways},
+	{AlertDatabaseNearlyFull, (*observedStatus).checkDatabaseHeadroom},
+	{AlertMembersDiffer, (*observedStatus).checkMemberships},
+	{AlertPlanDiffers, (*observedStatus).checkPlan},
 }
 
 // ListAlertKinds returns every kind of alert.
@@ -73,7 +74,7 @@ func ListAlertKinds() []AlertKind {
 	return kinds
 }
 
-func (f *statusFacts) listAlerts() []Alert {
+func (f *observedStatus) listAlerts() []Alert {
 	alerts := []Alert{}
 	for _, entry := range alertChecks {
 		if failed := entry.check(f); failed != nil {
@@ -83,16 +84,17 @@ func (f *statusFacts) listAlerts() []Alert {
 	return alerts
 }
 
-func (f *statusFacts) checkDatabaseHasSpace() *refusal {
+func (f *observedStatus) checkDatabaseHasSpace() *refusal {
 	if status := f.primary.getSpaceStatus(); status.IsDatabaseFull() {
-		return refuseTemporarily(databaseRemedy, "%s, so puts, lease grants and locks are refused", f.primary.describeDatabaseSize())
+		return refuseTemporarily(databaseRemedy, "%s, so puts, lease grants and locks are refused",
+			f.primary.describeDatabaseSize())
 	}
 	return nil
 }
 
-func (f *statusFacts) checkDisksHaveSpace() *refusal {
+func (f *observedStatus) checkDisksHaveSpace() *refusal {
 	var names []string
-	for _, status := range slices.Concat(f.source.fresh, f.target.fresh) {
+	for _, status := range slices.Concat(f.source.recent, f.target.recent) {
 		if status.IsDiskFull {
 			names = append(names, fmt.Sprintf("%s/%s", status.Cluster, status.Node))
 		}
@@ -101,40 +103,42 @@ func (f *statusFacts) checkDisksHaveSpace() *refusal {
 		names = append(names, "orchestrator/"+replica)
 	}
 	if len(names) > 0 {
-		return refuseTemporarily("free or add space on the file system of --data-dir; the node then resumes by itself", "the disk is full on %s", strings.Join(names, ", "))
+		return refuseTemporarily("free or add space on the file system of --data-dir; the node then resumes by itself",
+			"the disk is full on %s", strings.Join(names, ", "))
 	}
 	return nil
 }
 
-func (f *statusFacts) checkDatabaseHeadroom() *refusal {
+func (f *observedStatus) checkDatabaseHeadroom() *refusal {
 	if !f.primary.getSpaceStatus().IsDatabaseFull() && f.primary.isDatabaseNearlyFull() {
 		return refuseTemporarily(databaseRemedy, "%s", f.primary.describeDatabaseSize())
 	}
 	return nil
 }
 
-func (c *clusterFacts) isDatabaseNearlyFull() bool {
+func (c *observedCluster) isDatabaseNearlyFull() bool {
 	status := c.getSpaceStatus()
 	return status.MaxDatabaseBytes > 0 && status.DatabaseBytes > status.MaxDatabaseBytes/100*nearlyFullPercent
 }
 
-// getSpaceStatus returns the fresh status with the least room in its database, or a zero one. Each node applies its own limit.
-func (c *clusterFacts) getSpaceStatus() *replication.Status {
-	if len(c.fresh) == 0 {
+// getSpaceStatus returns the recent status with the least room in its database, or a zero one. Each node applies its
+// own limit.
+func (c *observedCluster) getSpaceStatus() *replication.Status {
+	if len(c.recent) == 0 {
 		return c.latest
 	}
-	return slices.MinFunc(c.fresh, func(a, b *replication.Status) int {
+	return slices.MinFunc(c.recent, func(a, b *replication.Status) int {
 		return cmp.Compare(a.MaxDatabaseBytes-a.DatabaseBytes, b.MaxDatabaseBytes-b.DatabaseBytes)
 	})
 }
 
-func (c *clusterFacts) describeDatabaseSize() string {
+func (c *observedCluster) describeDatabaseSize() string {
 	status := c.getSpaceStatus()
 	return fmt.Sprintf("the database of cluster %s has %s, and the limit on node %s is %s",
 		c.Name, FormatBytes(status.DatabaseBytes), status.Node, FormatBytes(status.MaxDatabaseBytes))
 }
 
-func (f *statusFacts) checkPlan() *refusal {
+func (f *observedStatus) checkPlan() *refusal {
 	running := f.orchestrator.Orchestration
 	if running == nil {
 		return nil
@@ -148,7 +152,7 @@ func (f *statusFacts) checkPlan() *refusal {
 	return checkPlanIsRunning(plan.SitePlan{Site: running.Site, Settings: running.Settings}, given)
 }
 
-func (f *statusFacts) checkCopyMatches() *refusal {
+func (f *observedStatus) checkCopyMatches() *refusal {
 	if f.isMismatched() {
 		return f.checkVerified()
 	}
@@ -157,7 +161,7 @@ func (f *statusFacts) checkCopyMatches() *refusal {
 
 // checkMirrorReported fails during a migration unless the link's state and the lag are current.
 // A primary without writes reports a lag of 0 whether or not anything mirrors them.
-func (f *statusFacts) checkMirrorReported() *refusal {
+func (f *observedStatus) checkMirrorReported() *refusal {
 	// A standby that awaits its restore need not run.
 	if f.isStandalone() || f.needsRestore() {
 		return nil

@@ -38,7 +38,9 @@ func truncateText(text string) string {
 
 func (s *SiteState) appendAudit(origin Origin, step string, outcome Outcome, message string) {
 	kept := s.Audit[max(0, len(s.Audit)+1-MaxAuditCount):]
-	s.Audit = append(slices.Clip(kept), AuditRecord{Origin: origin, Site: s.Site.Name, Step: truncateText(step), Outcome: outcome, Message: truncateText(message)})
+	s.Audit = append(slices.Clip(kept), AuditRecord{
+		Origin: origin, Site: s.Site.Name, Step: truncateText(step), Outcome: outcome, Message: truncateText(message),
+	})
 }
 
 // completeAudit gives the outcome of the running operation to everyone who ordered it.

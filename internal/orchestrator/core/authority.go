@@ -12,7 +12,9 @@ const (
 )
 
 // startTransition starts the current task with a transition, if its gate passes.
-func (t *tick) startTransition(gate *refusal, kind replication.TransitionKind, primary *clusterFacts, mode replication.Mode) {
+func (t *tick) startTransition(
+	gate *refusal, kind replication.TransitionKind, primary *observedCluster, mode replication.Mode,
+) {
 	if gate != nil {
 		t.blockTask(gate)
 		return
@@ -26,22 +28,26 @@ func (t *tick) runPromote() {
 	case t.isRetired():
 		t.finishTask(retiredNote)
 	case t.isDetachedByPlan():
-		t.finishTask("cluster %s is the primary at epoch %d; %s", t.target.Name, t.configuration.Epoch, t.describeAsyncRisk())
+		t.finishTask("cluster %s is the primary at epoch %d; %s", t.target.Name, t.configuration.Epoch,
+			t.describeAsyncRisk())
 	case t.isDetached():
 		t.waitForReattach()
 	case t.primary == t.target && t.settings.AsyncReverseMirror:
-		t.reportActivity("waiting for cluster %s to be detached, because the plan sets async_reverse_mirror", t.source.Name)
+		t.reportActivity("waiting for cluster %s to be detached, because the plan sets async_reverse_mirror",
+			t.source.Name)
 	case t.primary == t.target:
 		t.finishTask("cluster %s is the primary at epoch %d, in sync mode", t.target.Name, t.configuration.Epoch)
-	case !t.record.Operation.TaskStarted && t.record.Operation.hasTask(taskBake) && t.checkCutover() == nil && !t.recordBaseline():
+	case !t.record.Operation.TaskStarted && t.record.Operation.hasTask(taskBake) && t.checkCutover() == nil &&
+		!t.recordBaseline():
 	case t.checkCutover() == nil && !t.prepareHandover():
 	default:
 		t.startTransition(t.checkCutover(), replication.Promote, t.target, replication.ModeSync)
 	}
 }
 
-func (f *siteFacts) describeAsyncRisk() string {
-	return fmt.Sprintf("the reverse mirror is asynchronous, so the loss of cluster %s cannot be rolled back", f.target.Name)
+func (f *observedSite) describeAsyncRisk() string {
+	return fmt.Sprintf("the reverse mirror is asynchronous, so the loss of cluster %s cannot be rolled back",
+		f.target.Name)
 }
 
 // waitForReattach waits while maintainLink can bring the source back into sync mode.
@@ -56,9 +62,10 @@ func (t *tick) waitForReattach() {
 	}
 }
 
-func (f *siteFacts) checkNotRetired() *refusal {
+func (f *observedSite) checkNotRetired() *refusal {
 	if f.isRetired() {
-		return refusePermanently("write a plan with this target as its source", "cluster %s was retired at epoch %d, which is irreversible", f.source.Name, f.configuration.Epoch)
+		return refusePermanently("write a plan with this target as its source",
+			"cluster %s was retired at epoch %d, which is irreversible", f.source.Name, f.configuration.Epoch)
 	}
 	return nil
 }
@@ -74,7 +81,7 @@ func (t *tick) runReturnAuthority() {
 		t.waitForReattach()
 	case t.target.isHealthy():
 		// Once the target has sealed, nothing proves that a source which has lost its disks acknowledged no write.
-		if source := t.probeCluster(t.source, t.record.Ballot); source == nil || !t.isUsable(t.source, source) {
+		if source := t.probeCluster(t.source, t.record.Generation); source == nil || !t.isUsable(t.source, source) {
 			t.waitForConfirmation("cluster %s has not confirmed that it is ready", t.source.Name)
 			return
 		}

@@ -10,7 +10,8 @@ import (
 
 // startStrictRun submits step under a gate that one expired lease fails.
 func (s *simulation) startStrictRun(step string) OperationID {
-	s.plan.BakeTime, s.plan.Gates.MaxLeaseExpiryRate, s.plan.Gates.RollbackAfter = new(10*time.Second), new(0.0), new(time.Duration(0))
+	s.plan.BakeTime, s.plan.Gates.MaxLeaseExpiryRate, s.plan.Gates.RollbackAfter = new(10*time.Second), new(0.0),
+		new(time.Duration(0))
 	return s.submitStep(step)
 }
 
@@ -18,7 +19,9 @@ func TestRepeatedRunRepeatsTheFailedBakeOfThePromote(t *testing.T) {
 	s := newSimulation(t, 1)
 	for range 2 {
 		id := s.startStrictRun("run --retire")
-		s.runUntil("the promote is decided", func() bool { return s.getRecord().Transition.Kind == replication.Promote })
+		s.runUntil("the promote is decided", func() bool {
+			return s.getRecord().Transition.Kind == replication.Promote
+		})
 		s.runFor(7 * time.Second)
 		s.target.expiredLeaseCount++
 		s.expectOutcome(id, OutcomeInterrupted, "gates.max_lease_expiry_rate 0")
@@ -33,7 +36,9 @@ func TestRepeatedRunRepeatsTheInterruptedBakeOfThePromote(t *testing.T) {
 		s.startStrictRun("run --retire")
 		s.runUntil("a group bakes", func() bool { return s.getRecord().Operation.isAtTask(taskBake) })
 		backup := s.state
-		s.runUntil("the promote is decided", func() bool { return s.getRecord().Transition.Kind == replication.Promote })
+		s.runUntil("the promote is decided", func() bool {
+			return s.getRecord().Transition.Kind == replication.Promote
+		})
 		s.runFor(time.Second)
 		if restoresLog {
 			s.restoreLog(backup)
@@ -60,7 +65,8 @@ func TestFailingGateMovesAGroupBackDuringAPause(t *testing.T) {
 			s := newSimulation(t, 1)
 			id := s.startStrictRun("run")
 			s.runUntil("the task has begun", func() bool {
-				return s.getRecord().Operation.isAtTask(kind) && (kind == taskBake || s.getRoute("billing").Admitted > 0)
+				return s.getRecord().Operation.isAtTask(kind) &&
+					(kind == taskBake || s.getRoute("billing").Admitted > 0)
 			})
 			s.runSteps("pause")
 			s.runFor(2 * *s.plan.BakeTime)
@@ -82,7 +88,9 @@ func TestRepeatedRunRepeatsTheLastBakeAfterADetach(t *testing.T) {
 			s := newSimulation(t, 1)
 			s.plan.PromoteFirst, s.plan.BakeTime = promotesFirst, new(10*time.Second)
 			id := s.submitStep("run")
-			s.runUntil("the last bake begins", func() bool { return s.getRecord().Operation.TaskIndex == len(s.getRecord().Operation.Tasks)-1 })
+			s.runUntil("the last bake begins", func() bool {
+				return s.getRecord().Operation.TaskIndex == len(s.getRecord().Operation.Tasks)-1
+			})
 			if isUpgraded { // A leader of feature version 2 records no pending bake.
 				site := s.state.Sites[s.Name]
 				site.Record.HasPendingBake, site.Record.PendingGroupBake = false, nil
@@ -97,7 +105,8 @@ func TestRepeatedRunRepeatsTheLastBakeAfterADetach(t *testing.T) {
 				start := s.now
 				s.runSteps("run")
 				if elapsed := s.now.Sub(start); (elapsed >= *s.plan.BakeTime) != expectsBake {
-					t.Errorf("promotesFirst=%t isUpgraded=%t expectsBake=%t: the run took %v", promotesFirst, isUpgraded, expectsBake, elapsed)
+					t.Errorf("promotesFirst=%t isUpgraded=%t expectsBake=%t: the run took %v", promotesFirst,
+						isUpgraded, expectsBake, elapsed)
 				}
 			}
 		}
@@ -126,7 +135,9 @@ func TestRunBakesAMoveThatTheLogHasLost(t *testing.T) {
 		"restore during the last bake": {func(s *simulation) {
 			backup := s.state
 			s.submitStep("run")
-			s.runUntil("the last bake begins", func() bool { return s.getRecord().Operation.TaskIndex == len(s.getRecord().Operation.Tasks)-1 })
+			s.runUntil("the last bake begins", func() bool {
+				return s.getRecord().Operation.TaskIndex == len(s.getRecord().Operation.Tasks)-1
+			})
 			s.restoreLog(backup)
 		}, []string{"routing"}},
 		"restore to before a second move": {func(s *simulation) {
@@ -137,7 +148,11 @@ func TestRunBakesAMoveThatTheLogHasLost(t *testing.T) {
 			s.runUntil("the bake begins", func() bool { return s.getRecord().Operation.isAtTask(taskBake) })
 			s.restoreLog(backup)
 		}, []string{"billing"}},
-		"empty log":              {func(s *simulation) { s.runSteps("run"); s.eraseLog(); s.runSteps("resume") }, []string{"routing"}},
+		"empty log": {func(s *simulation) {
+			s.runSteps("run")
+			s.eraseLog()
+			s.runSteps("resume")
+		}, []string{"routing"}},
 		"restart after run":      {func(s *simulation) { s.runSteps("run"); s.restoreLog(s.state) }, nil},
 		"restart after move all": {func(s *simulation) { s.runSteps("move all"); s.restoreLog(s.state) }, nil},
 	} {
@@ -160,7 +175,9 @@ func TestRunBakesAMoveThatTheLogHasLost(t *testing.T) {
 func TestMoveOfAnotherGroupKeepsAFailingBake(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.startStrictRun("run")
-	s.runUntil("the second group bakes", func() bool { return s.getRecord().Operation.DescribeActiveTask() == "bake routing" })
+	s.runUntil("the second group bakes", func() bool {
+		return s.getRecord().Operation.DescribeActiveTask() == "bake routing"
+	})
 	s.runSteps("rollback billing")
 	start := s.now
 	s.runUntil("the expiries are part of a new baseline", func() bool {
@@ -181,7 +198,8 @@ func TestRepeatedRunKeepsThePendingBaseline(t *testing.T) {
 	waitForBake := func(s *simulation, group string) {
 		s.runUntil("the bake has a baseline", func() bool {
 			operation := s.getRecord().Operation
-			return operation.isAtTask(taskBake) && operation.Tasks[operation.TaskIndex].Group == group && operation.Baseline != nil
+			return operation.isAtTask(taskBake) && operation.Tasks[operation.TaskIndex].Group == group &&
+				operation.Baseline != nil
 		})
 	}
 	for name, interruptRun := range map[string]func(s *simulation){
@@ -189,7 +207,7 @@ func TestRepeatedRunKeepsThePendingBaseline(t *testing.T) {
 			s.runUntil("the first move has begun", func() bool { return s.getRoute("billing").Admitted > 0 })
 			s.runSteps("rollback routing")
 		},
-		"baseline measured after an adoption": func(s *simulation) {
+		"baseline measured after a reconciliation": func(s *simulation) {
 			waitForBake(s, "routing")
 			s.eraseLog()
 			s.runSteps("resume")
@@ -212,7 +230,9 @@ func TestRepeatedRunKeepsThePendingBaseline(t *testing.T) {
 				})
 			}
 			start := s.now
-			expireLeasesUntil("the expiries are part of a new baseline", func() bool { return s.now.Sub(start) > time.Minute })
+			expireLeasesUntil("the expiries are part of a new baseline", func() bool {
+				return s.now.Sub(start) > time.Minute
+			})
 			s.plan.Gates.MaxLeaseExpiryRate = new(10.0)
 			id := s.submitStep("run --retire")
 			expireLeasesUntil("the run ends", func() bool { return s.getRecord().Operation == nil })

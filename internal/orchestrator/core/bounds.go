@@ -9,8 +9,8 @@ import (
 
 // discountBulkWrite returns the part of stall that follows the last progress of a bulk write on either cluster.
 // Such a write delays confirmations and all other writes, first on the primary and then on the standby.
-func (f *siteFacts) discountBulkWrite(stall time.Duration) time.Duration {
-	for _, status := range slices.Concat(f.source.fresh, f.target.fresh) {
+func (f *observedSite) discountBulkWrite(stall time.Duration) time.Duration {
+	for _, status := range slices.Concat(f.source.recent, f.target.recent) {
 		if status.BulkProgressAge > 0 && !status.Recovering {
 			stall = min(stall, status.BulkProgressAge)
 		}
@@ -19,7 +19,7 @@ func (f *siteFacts) discountBulkWrite(stall time.Duration) time.Duration {
 }
 
 // checkMemory refuses a seed that would exhaust the standby's memory, and whose limit would stop the primary's writes.
-func (f *siteFacts) checkMemory() *refusal {
+func (f *observedSite) checkMemory() *refusal {
 	size := f.primary.latest.DatabaseBytes
 	count := f.standby.countNodes(func(status *replication.Status) bool {
 		return status.MaxDatabaseBytes > 0 && status.MaxDatabaseBytes <= size
@@ -27,6 +27,8 @@ func (f *siteFacts) checkMemory() *refusal {
 	if f.hasCurrentCopy() || f.primary.getLink().State == replication.LinkSeeding || count == 0 {
 		return nil
 	}
-	return refuseTemporarily("compact, or give those nodes more memory or a higher --max-database-bytes, then cutover preflight",
-		"the database of %s has reached the size limit of %d nodes of cluster %s", FormatBytes(size), count, f.standby.Name)
+	return refuseTemporarily(
+		"compact, or give those nodes more memory or a higher --max-database-bytes, then cutover preflight",
+		"the database of %s has reached the size limit of %d nodes of cluster %s", FormatBytes(size), count,
+		f.standby.Name)
 }

@@ -11,7 +11,9 @@ import (
 func (s *simulation) runBulkWrite(cluster *fakeCluster, duration time.Duration) {
 	end := s.now.Add(duration)
 	s.linkDown, s.target.hung, s.target.writeLatency = true, true, time.Minute
-	cluster.modifyStatus = func(status *replication.Status) { status.BulkProgressAge = max(time.Millisecond, s.now.Sub(end)) }
+	cluster.modifyStatus = func(status *replication.Status) {
+		status.BulkProgressAge = max(time.Millisecond, s.now.Sub(end))
+	}
 	s.runFor(duration)
 }
 
@@ -39,7 +41,8 @@ func TestSeedIsRefusedIfTheStandbyCannotHoldTheDatabase(t *testing.T) {
 	s.source.modifyStatus = func(status *replication.Status) { status.DatabaseBytes = 3 << 30 }
 	s.target.modifyStatus = func(status *replication.Status) { status.MaxDatabaseBytes = 2 << 30 }
 	s.runFor(time.Second)
-	s.expectOutcome(s.submitStep("seed"), OutcomeRefused, "size limit of 5 nodes of cluster new", "--max-database-bytes")
+	s.expectOutcome(s.submitStep("seed"), OutcomeRefused, "size limit of 5 nodes of cluster new",
+		"--max-database-bytes")
 	s.target.modifyStatus = func(status *replication.Status) { status.MaxDatabaseBytes = 4 << 30 }
 	s.runSteps("seed")
 }

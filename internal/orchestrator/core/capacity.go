@@ -59,8 +59,8 @@ func (t tierCapacity) listShortages(name string, load replication.Capacity) (sho
 func FormatCores(millicores int64) string { return fmt.Sprintf("%.1f", float64(millicores)/1000) }
 
 // listCapacityShortages compares each cluster with the load of the busier one, which it must be able to take over.
-func (f *siteFacts) listCapacityShortages() (shortages []string) {
-	source, target := sumCapacity(f.source.fresh), sumCapacity(f.target.fresh)
+func (f *observedSite) listCapacityShortages() (shortages []string) {
+	source, target := sumCapacity(f.source.recent), sumCapacity(f.target.recent)
 	load := replication.Capacity{
 		ConnectionCount: max(source.ConnectionCount, target.ConnectionCount),
 		Millicores:      max(source.Millicores, target.Millicores),
@@ -73,7 +73,8 @@ func (f *siteFacts) listCapacityShortages() (shortages []string) {
 		statuses = append(statuses, view.Status)
 	}
 	if len(statuses) == 1 {
-		shortages = append(shortages, "only one gateway answers, and its failure would send all its clients to the nodes")
+		shortages = append(shortages,
+			"only one gateway answers, and its failure would send all its clients to the nodes")
 	}
 	gateways := sumCapacity(statuses)
 	return append(shortages, gateways.listShortages("the gateways", gateways.Capacity)...)

@@ -12,8 +12,8 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// newCapacityFacts returns a site with three servers of each role, each with that role's capacity.
-func newCapacityFacts(capacities [3]replication.Capacity) *siteFacts {
+// newCapacityState returns a site with three servers of each role, each with that role's capacity.
+func newCapacityState(capacities [3]replication.Capacity) *observedSite {
 	site := plan.Site{Source: plan.Cluster{Name: "old"}, Target: plan.Cluster{Name: "new"}}
 	site.Source.Version, site.Target.Version = codec.V1, codec.V1
 	var observation Observation
@@ -26,7 +26,7 @@ func newCapacityFacts(capacities [3]replication.Capacity) *siteFacts {
 			}})
 		}
 	}
-	return newSiteFacts(site, plan.Settings{}.ApplyDefaults(), Record{}, observation)
+	return newObservedSite(site, plan.Settings{}.ApplyDefaults(), Record{}, observation)
 }
 
 func TestCapacityMustSurviveOneFailure(t *testing.T) {
@@ -43,11 +43,14 @@ func TestCapacityMustSurviveOneFailure(t *testing.T) {
 	}{
 		{[3]replication.Capacity{full, idle, full}, ""},
 		{[3]replication.Capacity{{}, idle, idle}, ""},
-		{[3]replication.Capacity{full, small, idle}, "cluster new, with one server down, can hold 1000 of the 1800 client"},
-		{[3]replication.Capacity{idle, idle, newCapacity(601, 0)}, "the gateways, with one server down, can hold 1800 of the 1803"},
-		{[3]replication.Capacity{idle, idle, newCapacity(0, 1700)}, "the gateways, with one server down, would use 5.1 of 8.0 cores"},
+		{[3]replication.Capacity{full, small, idle},
+			"cluster new, with one server down, can hold 1000 of the 1800 client"},
+		{[3]replication.Capacity{idle, idle, newCapacity(601, 0)},
+			"the gateways, with one server down, can hold 1800 of the 1803"},
+		{[3]replication.Capacity{idle, idle, newCapacity(0, 1700)},
+			"the gateways, with one server down, would use 5.1 of 8.0 cores"},
 	} {
-		shortages := newCapacityFacts(test.capacities).listCapacityShortages()
+		shortages := newCapacityState(test.capacities).listCapacityShortages()
 		if test.expected == "" && len(shortages) > 0 ||
 			test.expected != "" && (len(shortages) != 1 || !strings.HasPrefix(shortages[0], test.expected)) {
 			t.Errorf("shortages = %q, expected %q", shortages, test.expected)
@@ -58,33 +61,35 @@ func TestCapacityMustSurviveOneFailure(t *testing.T) {
 func TestGatewayOfAnotherKeyspaceIsNamed(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runSteps("seed")
-	facts := newSiteFacts(s.Site, plan.Settings{}.ApplyDefaults(), Record{}, s.views)
-	keyspace := facts.getKeyspace()
+	observed := newObservedSite(s.Site, plan.Settings{}.ApplyDefaults(), Record{}, s.views)
+	keyspace := observed.getKeyspace()
 	for index, servedKeyspace := range []kv.KeyspaceID{keyspace, keyspace + 1} {
 		name := fmt.Sprint("gateway-", index)
-		facts.site.Gateways = append(facts.site.Gateways, plan.Gateway{Name: name, Address: name})
-		facts.gateways = append(facts.gateways, NodeView{Address: name, Status: &replication.Status{
+		observed.site.Gateways = append(observed.site.Gateways, plan.Gateway{Name: name, Address: name})
+		observed.gateways = append(observed.gateways, NodeView{Address: name, Status: &replication.Status{
 			Node: name, Serving: true, Site: &replication.Control{Link: replication.Link{Keyspace: servedKeyspace}},
 		}})
 	}
-	expected := fmt.Sprintf("1 of 2 gateways serve no client: gateway-1 serves keyspace %d, not %d", keyspace+1, keyspace)
-	if failed := facts.checkGateways(); failed == nil || failed.reason != expected {
+	expected := fmt.Sprintf("1 of 2 gateways serve no client: gateway-1 serves keyspace %d, not %d", keyspace+1,
+		keyspace)
+	if failed := observed.checkGateways(); failed == nil || failed.reason != expected {
 		t.Errorf("refusal = %v, expected %q", failed, expected)
 	}
 }
 
 func TestGatewaysThatServeNoClientAreNamed(t *testing.T) {
-	facts := newCapacityFacts([3]replication.Capacity{})
-	if failed := facts.checkGateways(); failed != nil {
+	observed := newCapacityState([3]replication.Capacity{})
+	if failed := observed.checkGateways(); failed != nil {
 		t.Fatalf("healthy gateways are reported: %s", failed)
 	}
-	facts.gateways[0].Age, facts.gateways[1].Status.Serving = time.Second, false
+	observed.gateways[0].Age, observed.gateways[1].Status.Serving = time.Second, false
 	const expected = "2 of 3 gateways serve no client: gateway-0 does not answer, gateway-1 reaches no serving node"
-	if failed := facts.checkGateways(); failed == nil || failed.reason != expected {
+	if failed := observed.checkGateways(); failed == nil || failed.reason != expected {
 		t.Errorf("refusal = %v, expected %q", failed, expected)
 	}
-	facts.gateways[1].Age = time.Second
-	if shortages := fmt.Sprint(facts.listCapacityShortages()); !strings.Contains(shortages, "only one gateway answers") {
+	observed.gateways[1].Age = time.Second
+	if shortages := fmt.Sprint(observed.listCapacityShortages()); !strings.Contains(shortages,
+		"only one gateway answers") {
 		t.Errorf("shortages = %s, expected the single gateway", shortages)
 	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // countGroupClients returns the responsive clients of each planned group on both clusters, and their sum under "".
-func (f *siteFacts) countGroupClients() map[string]int64 {
+func (f *observedSite) countGroupClients() map[string]int64 {
 	counts, hosts := map[string]int64{}, f.listEtcdHosts()
 	for _, group := range f.site.ListGroups() {
 		sourceCount, targetCount := f.countClients(group, hosts)
@@ -41,5 +41,6 @@ func (t *tick) findClientLoss() string {
 	if group != "" {
 		subject = fmt.Sprintf("group %q's", group)
 	}
-	return fmt.Sprintf("%s responsive clients fell from %d to %d, by more than gates.max_client_loss %g", subject, baseline, count, limit)
+	return fmt.Sprintf("%s responsive clients fell from %d to %d, by more than gates.max_client_loss %g", subject,
+		baseline, count, limit)
 }

@@ -13,10 +13,10 @@ import (
 
 // findPossiblePrimary returns the name of a cluster that no fence reaches, and that may
 // acknowledge writes after a takeover by cluster. It returns "" if there is none.
-func (f *siteFacts) findPossiblePrimary(cluster *clusterFacts) kv.ClusterName {
+func (f *observedSite) findPossiblePrimary(cluster *observedCluster) kv.ClusterName {
 	other := f.getOtherCluster(cluster)
 	switch {
-	case !f.needsAdoption() && (other.isHealthy() || cluster == f.primary && f.record.Applied):
+	case !f.needsReconciliation() && (other.isHealthy() || cluster == f.primary && f.record.Applied):
 		return ""
 	case cluster == f.source && f.predatesPreviousRetire():
 		return cluster.getLink().GetPeer(cluster.Name).Name
@@ -28,7 +28,7 @@ func (f *siteFacts) findPossiblePrimary(cluster *clusterFacts) kv.ClusterName {
 
 // isReplacedInPlan reports whether the cluster that answers at the endpoints of planned
 // may have a predecessor or a successor at other endpoints.
-func (f *siteFacts) isReplacedInPlan(planned *clusterFacts) bool {
+func (f *observedSite) isReplacedInPlan(planned *observedCluster) bool {
 	link := f.getOtherCluster(planned).getLink()
 	isOtherInstance := link.CheckMember(planned.Name, planned.getInstance()) != nil &&
 		planned.getLink().SeedID <= link.SeedID
@@ -37,11 +37,11 @@ func (f *siteFacts) isReplacedInPlan(planned *clusterFacts) bool {
 }
 
 // newOverride returns the step that makes cluster the primary, with the statement that it needs now.
-func (f *siteFacts) newOverride(cluster *clusterFacts) Step {
+func (f *observedSite) newOverride(cluster *observedCluster) Step {
 	return Step{Action: ActionRecover, Primary: cluster.Name, Destroyed: f.findPossiblePrimary(cluster)}
 }
 
-func (f *siteFacts) formatRecoverCommand(cluster *clusterFacts) string {
+func (f *observedSite) formatRecoverCommand(cluster *observedCluster) string {
 	return "cutover " + f.newOverride(cluster).String()
 }
 
@@ -49,7 +49,7 @@ func (f *siteFacts) formatRecoverCommand(cluster *clusterFacts) string {
 var ErrOtherClusterMayRun = errors.New("stop its nodes first")
 
 // checkStatement fails if a takeover by cluster needs another statement than destroyed, which may be empty.
-func (f *siteFacts) checkStatement(cluster *clusterFacts, destroyed kv.ClusterName) *refusal {
+func (f *observedSite) checkStatement(cluster *observedCluster, destroyed kv.ClusterName) *refusal {
 	required, other := f.findPossiblePrimary(cluster), f.getOtherCluster(cluster)
 	switch {
 	case required != "" && destroyed != required:
@@ -67,14 +67,14 @@ func (f *siteFacts) checkStatement(cluster *clusterFacts, destroyed kv.ClusterNa
 
 // findWitness names a party that is in contact with the cluster called destroyed, which has no quorum of statuses,
 // or returns "".
-func (f *siteFacts) findWitness(cluster *clusterFacts, destroyed kv.ClusterName) string {
+func (f *observedSite) findWitness(cluster *observedCluster, destroyed kv.ClusterName) string {
 	other := f.getOtherCluster(cluster)
 	if destroyed == "" {
 		return ""
 	}
 	isPlanned := destroyed == other.Name && !other.isHealthy()
 	for _, view := range other.views {
-		if isPlanned && other.isFresh(view) {
+		if isPlanned && other.isRecent(view) {
 			return "its node at " + view.Address + " answers"
 		}
 	}
@@ -83,7 +83,7 @@ func (f *siteFacts) findWitness(cluster *clusterFacts, destroyed kv.ClusterName)
 		(isPlanned || destroyed != other.Name) {
 		return fmt.Sprintf("cluster %s reaches it", cluster.Name)
 	}
-	for _, gateway := range f.listFreshGateways() {
+	for _, gateway := range f.listRecentGateways() {
 		if isPlanned && other == f.target && gateway.Status.ReachesOnlyTarget {
 			return "the gateway at " + gateway.Address + " reaches it"
 		}
@@ -92,7 +92,7 @@ func (f *siteFacts) findWitness(cluster *clusterFacts, destroyed kv.ClusterName)
 }
 
 // checkNoWitness fails if some party contradicts the statement that the cluster called destroyed is destroyed.
-func (f *siteFacts) checkNoWitness(cluster *clusterFacts, destroyed kv.ClusterName) *refusal {
+func (f *observedSite) checkNoWitness(cluster *observedCluster, destroyed kv.ClusterName) *refusal {
 	if witness := f.findWitness(cluster, destroyed); witness != "" {
 		return refuseTemporarily(ErrOtherClusterMayRun.Error(), "cluster %s is not destroyed: %s", destroyed, witness)
 	}

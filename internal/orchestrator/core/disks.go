@@ -17,15 +17,16 @@ const (
 )
 
 // isWaitingForDisks reports whether every quorum includes a node whose log write has lasted minAge.
-func (c *clusterFacts) isWaitingForDisks(minAge time.Duration) bool {
+func (c *observedCluster) isWaitingForDisks(minAge time.Duration) bool {
 	return c.getLogWriteAge() >= minAge
 }
 
 // getLogWriteAge returns for how long every quorum has included a node with a log write in progress.
-// A node that is down, or idle and cut off from the leader, is in no quorum. One that only its peers reach counts as idle.
-func (c *clusterFacts) getLogWriteAge() time.Duration {
+// A node that is down, or idle and cut off from the leader, is in no quorum. One that only its peers reach counts as
+// idle.
+func (c *observedCluster) getLogWriteAge() time.Duration {
 	ages := make([]time.Duration, len(c.listUnobservedPeers()))
-	for _, status := range c.fresh {
+	for _, status := range c.recent {
 		if status.LogWriteAge > 0 || !c.isWithoutLeader(status) {
 			ages = append(ages, status.LogWriteAge)
 		}
@@ -37,23 +38,28 @@ func (c *clusterFacts) getLogWriteAge() time.Duration {
 	return ages[c.getQuorumSize()-1]
 }
 
-// compareDisks detects a stall that the clusters share. One that waits for the other has nothing to write, so it gets an empty command.
+// compareDisks detects a stall that the clusters share. One that waits for the other has nothing to write, so it gets
+// an empty command.
 func (t *tick) compareDisks() {
 	if t.configuration.Mode != replication.ModeSync && !t.isPending(replication.Rollback) {
 		return
 	}
-	clusters := []*clusterFacts{t.source, t.target}
+	clusters := []*observedCluster{t.source, t.target}
 	for _, cluster := range clusters {
 		if !cluster.isWaitingForDisks(diskProbeAge) && t.getOtherCluster(cluster).isWaitingForDisks(diskProbeAge) {
 			t.executeCommand(&t.diskProbeSenders[cluster.role], 0, repeatInterval, cluster, replication.Command{})
 		}
 	}
-	if !slices.ContainsFunc(clusters, func(cluster *clusterFacts) bool { return !cluster.isWaitingForDisks(diskStallAge) }) {
+	if !slices.ContainsFunc(clusters, func(cluster *observedCluster) bool {
+		return !cluster.isWaitingForDisks(diskStallAge)
+	}) {
 		t.sharedStallAt = t.now
 	}
 }
 
-// discountStall returns the part of stall that a recovery could end. A loss of contact always counts, because contact needs no disk.
+// discountStall returns the part of stall that a recovery could end. A loss of contact always counts, because contact
+// needs no disk.
 func (t *tick) discountStall(stall time.Duration) time.Duration {
-	return min(t.discountBulkWrite(stall), max(t.now.Sub(t.sharedStallAt), t.source.getContactAge(), t.target.getContactAge()))
+	return min(t.discountBulkWrite(stall),
+		max(t.now.Sub(t.sharedStallAt), t.source.getContactAge(), t.target.getContactAge()))
 }

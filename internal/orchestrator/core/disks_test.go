@@ -8,7 +8,8 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// stallDisks stops the commits of cluster until resume is called. If isIdle is true, the cluster begins a log write only for a command.
+// stallDisks stops the commits of cluster until resume is called. If isIdle is true, the cluster begins a log write
+// only for a command.
 func (s *simulation) stallDisks(cluster *fakeCluster, role Role, isIdle bool) (resume func()) {
 	writeStart, commandCount := s.now, len(s.commands)
 	cluster.modifyStatus = func(status *replication.Status) {
@@ -35,8 +36,10 @@ func TestSharedDiskStallCausesNoRecovery(t *testing.T) {
 	for _, stoppedRole := range []Role{RoleSource, RoleTarget} {
 		s := startSyncModeWithSourceClients(t)
 		// The stall meets a change on one cluster, and the other then has nothing to write.
-		resumeSource, resumeTarget := s.stallDisks(s.source, RoleSource, stoppedRole != RoleSource), s.stallDisks(s.target, RoleTarget, stoppedRole != RoleTarget)
-		if s.mirrorStalled = stoppedRole == RoleSource; stoppedRole == RoleTarget {
+		resumeSource, resumeTarget := s.stallDisks(s.source, RoleSource, stoppedRole != RoleSource),
+			s.stallDisks(s.target, RoleTarget, stoppedRole != RoleTarget)
+		s.mirrorStalled = stoppedRole == RoleSource
+		if stoppedRole == RoleTarget {
 			s.target.hung, s.target.writeLatency = true, time.Minute
 		}
 		s.runFor(10 * time.Second)
@@ -55,7 +58,10 @@ func TestRecoveryKeepsTheClusterThatCanCommit(t *testing.T) {
 		inject   func(*simulation)
 		expected string
 	}{
-		{"source's disks", func(s *simulation) { s.stallDisks(s.source, RoleSource, false); s.mirrorStalled = true }, "detach"},
+		{"source's disks", func(s *simulation) {
+			s.stallDisks(s.source, RoleSource, false)
+			s.mirrorStalled = true
+		}, "detach"},
 		{"target's disks", func(s *simulation) {
 			s.stallDisks(s.target, RoleTarget, false)
 			s.target.hung, s.target.writeLatency = true, time.Minute
@@ -69,7 +75,8 @@ func TestRecoveryKeepsTheClusterThatCanCommit(t *testing.T) {
 		s := startSyncModeWithSourceClients(t)
 		test.inject(s)
 		s.runFor(5 * time.Second)
-		if transitions := strings.Join(s.listTransitions(), " "); !strings.HasPrefix(transitions, "attach promote "+test.expected) {
+		if transitions := strings.Join(s.listTransitions(), " "); !strings.HasPrefix(transitions,
+			"attach promote "+test.expected) {
 			t.Errorf("%s: transitions are %q, expected %s after the promote", test.name, transitions, test.expected)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // A plan may drop a retired source. The orchestrator keeps it, in order to fence it if its old disks return, so a
-// Machine always has both clusters. Only the facts of status, preflight and clients can lack the source.
+// Machine always has both clusters. Only the observed state for status, preflight and clients can lack the source.
 // Whatever answers at its addresses with a later epoch is no part of the site, and counts as no answer.
 
 const droppedSourceRemedy = "use a plan with the source and the bridges"
@@ -26,11 +26,17 @@ func (s State) RestoreSources(submission Submission) (Submission, error) {
 		restored, hasSource := s.Sites[planned.Name].restoreSource(planned)
 		if !hasSource && slices.Contains(submission.Sites, planned.Name) {
 			if s.Sites[planned.Name].Site.IsEtcd() {
-				return submission, fmt.Errorf("site %s has no source, and the orchestrator cannot drop one of version etcd; nothing changed; "+
-					"next: %s; after a retire, the site needs no orchestrator until its next migration", planned.Name, droppedSourceRemedy)
+				return submission,
+					fmt.Errorf("site %s has no source, and the orchestrator cannot drop one of version etcd; "+
+						"nothing changed; "+
+						"next: %s; after a retire, the site needs no orchestrator until its next migration",
+						planned.Name,
+						droppedSourceRemedy)
 			}
-			return submission, fmt.Errorf("site %s has no source, and the orchestrator has recorded no retire in favor of cluster %s; "+
-				"nothing changed; next: %s; after a retire, one cutover resume with it suffices", planned.Name, planned.Target.Name, droppedSourceRemedy)
+			return submission, fmt.Errorf("site %s has no source, "+
+				"and the orchestrator has recorded no retire in favor of cluster %s; "+
+				"nothing changed; next: %s; after a retire, one cutover resume with it suffices", planned.Name,
+				planned.Target.Name, droppedSourceRemedy)
 		}
 		if hasSource && !planned.HasSource() {
 			submission.SitesWithoutSource = append(submission.SitesWithoutSource, planned.Name)
@@ -54,16 +60,19 @@ func (s SiteState) isRetired() bool {
 	return s.Record.Applied && decided.Mode == replication.ModeStandalone && decided.Primary == s.Site.Target.Name
 }
 
-// ignoresSourceStatus reports whether status, from an address of site's source, shows an epoch after the plan dropped that cluster.
-// Only an override can make a dropped source the decided primary.
+// ignoresSourceStatus reports whether status, from an address of site's source, shows an epoch after the plan dropped
+// that cluster. Only an override can make a dropped source the decided primary.
 func (r Record) ignoresSourceStatus(site plan.Site, status *replication.Status) bool {
 	return r.SourceDropEpoch != 0 && r.Transition.To.Primary != site.Source.Name && status != nil &&
 		max(status.Control.Configuration.Epoch, status.Control.LaterEpoch) > r.SourceDropEpoch
 }
 
-// filterSourceViews returns views without any status if one of them is ignored, because a command to any node reaches the whole cluster.
+// filterSourceViews returns views without any status if one of them is ignored, because a command to any node reaches
+// the whole cluster.
 func (r Record) filterSourceViews(site plan.Site, views []NodeView) []NodeView {
-	if !slices.ContainsFunc(views, func(view NodeView) bool { return view.Age <= maxStatusAge && r.ignoresSourceStatus(site, view.Status) }) {
+	if !slices.ContainsFunc(views, func(view NodeView) bool {
+		return view.Age <= maxStatusAge && r.ignoresSourceStatus(site, view.Status)
+	}) {
 		return views
 	}
 	filtered := make([]NodeView, len(views))
@@ -75,17 +84,19 @@ func (r Record) filterSourceViews(site plan.Site, views []NodeView) []NodeView {
 
 // CheckDroppedSource fails if site has no source although it needs one. Its status would then be misleading.
 func CheckDroppedSource(site plan.Site, observation Observation) error {
-	if failed := newSiteFacts(site, plan.Settings{}, Record{}, observation).checkDroppedSource(); failed != nil {
+	if failed := newObservedSite(site, plan.Settings{}, Record{}, observation).checkDroppedSource(); failed != nil {
 		return fmt.Errorf("site %s: %s", site.Name, failed)
 	}
 	return nil
 }
 
-func (f *siteFacts) checkDroppedSource() *refusal {
+func (f *observedSite) checkDroppedSource() *refusal {
 	control := &f.target.latest.Control
-	isStandalone := control.Configuration.Primary == f.target.Name && control.Configuration.Mode == replication.ModeStandalone
+	isStandalone := control.Configuration.Primary == f.target.Name &&
+		control.Configuration.Mode == replication.ModeStandalone
 	if f.site.HasSource() || !f.target.isHealthy() || !control.HoldsCopy() || isStandalone {
 		return nil
 	}
-	return refusePermanently(droppedSourceRemedy, "the plan has no source, and cluster %s is no standalone primary", f.target.Name)
+	return refusePermanently(droppedSourceRemedy, "the plan has no source, and cluster %s is no standalone primary",
+		f.target.Name)
 }

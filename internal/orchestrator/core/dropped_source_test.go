@@ -13,7 +13,9 @@ func (s *simulation) dropSource(t *testing.T) {
 	t.Helper()
 	dropped := newTestPlan(1)
 	dropped.Sites[0].Source, dropped.Sites[0].Bridges = plan.Cluster{}, nil
-	submission, err := s.state.RestoreSources(Submission{ID: "drop", Plan: dropped, Sites: []string{s.Name}, Step: Step{Action: ActionResume}})
+	submission, err := s.state.RestoreSources(Submission{
+		ID: "drop", Plan: dropped, Sites: []string{s.Name}, Step: Step{Action: ActionResume},
+	})
 	if err == nil {
 		s.state, err = s.state.Apply(Entry{Submission: &submission})
 	}
@@ -36,7 +38,8 @@ func (s *simulation) expectTargetIsPrimary(t *testing.T, epoch replication.Epoch
 	t.Helper()
 	expected := replication.Configuration{Epoch: epoch, Primary: s.target.Name, Mode: replication.ModeStandalone}
 	if decided := s.getRecord().Transition.To; decided != expected || !s.target.control.IsPrimary(s.target.Name) {
-		t.Fatalf("the decided configuration is %+v and the target is %s, expected %+v and ready", decided, s.target.control.Phase, expected)
+		t.Fatalf("the decided configuration is %+v and the target is %s, expected %+v and ready", decided,
+			s.target.control.Phase, expected)
 	}
 }
 
@@ -57,7 +60,7 @@ func TestRestoreAtTheAddressesOfADroppedSourceIsIgnored(t *testing.T) {
 	s.expectTargetIsPrimary(t, 100)
 }
 
-func TestRestoreOfASourceThatThePlanNamesAgainIsAdopted(t *testing.T) {
+func TestRestoreOfASourceThatThePlanNamesAgainIsReconciled(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runSteps("run --retire")
 	s.dropSource(t)

@@ -10,14 +10,17 @@ func (t *tick) confirmTransition() {
 	decided := t.record.Transition.To
 	isApplied := t.primary.latest.Control.Configuration == decided && t.holdsCopy(t.primary, t.primary.latest) ||
 		t.isPending(replication.Reattach) && t.standby.latest.Control.Configuration == decided
-	if !t.record.Applied && !t.needsAdoption() && isApplied {
+	if !t.record.Applied && !t.needsReconciliation() && isApplied {
 		t.next.Applied = true
 		t.decide(DecisionApplied, "cluster %s applied epoch %d", decided.Primary, decided.Epoch)
 	}
 }
 
 // decideTransition decides the next epoch. No cluster hears of it until it is committed.
-func (t *tick) decideTransition(kind replication.TransitionKind, from replication.Epoch, primary *clusterFacts, mode replication.Mode, reason string) {
+func (t *tick) decideTransition(
+	kind replication.TransitionKind, from replication.Epoch, primary *observedCluster, mode replication.Mode,
+	reason string,
+) {
 	to := replication.Configuration{Epoch: t.record.Transition.To.Epoch + 1, Primary: primary.Name, Mode: mode}
 	t.next.Transition, t.next.Applied = replication.Transition{Kind: kind, From: from, To: to}, false
 	t.next.Keyspace, t.next.MayLackRollback = t.getKeyspace(), false
@@ -26,7 +29,7 @@ func (t *tick) decideTransition(kind replication.TransitionKind, from replicatio
 
 // sendDecided sends the committed transition and seed until the clusters show them.
 func (t *tick) sendDecided() {
-	if t.needsAdoption() {
+	if t.needsReconciliation() {
 		return
 	}
 	if !t.record.Applied {
@@ -35,7 +38,8 @@ func (t *tick) sendDecided() {
 	if t.isSeedPending() && t.checkPrimary() == nil {
 		link := replication.Link{
 			SeedID: t.record.Seed, Keyspace: t.getKeyspace(),
-			Members: t.listMembers(), RetentionBytes: getLinkRetentionBytes(t.primary.latest, *t.settings.RetentionBytes),
+			Members:        t.listMembers(),
+			RetentionBytes: getLinkRetentionBytes(t.primary.latest, *t.settings.RetentionBytes),
 		}
 		command := replication.Command{OpenLink: &replication.SeedCommand{Configuration: t.configuration, Link: link}}
 		t.executeCommand(&t.linkSender, uint64(link.SeedID), repeatInterval, t.primary, command)
@@ -43,7 +47,7 @@ func (t *tick) sendDecided() {
 }
 
 // getExecutor returns the cluster that executes the decided transition.
-func (f *siteFacts) getExecutor() *clusterFacts {
+func (f *observedSite) getExecutor() *observedCluster {
 	if kind := f.record.Transition.Kind; kind == replication.Promote || kind == replication.Rollback {
 		return f.standby
 	}
@@ -71,11 +75,12 @@ func (t *tick) sendTransition() {
 		transition.From = max(transition.From, executor.getEpoch())
 	}
 	if executor.getEpoch() < transition.To.Epoch {
-		t.executeCommand(&t.transitionSender, uint64(transition.To.Epoch), repeatInterval, executor, replication.Command{Transition: &transition, MinRevision: t.getMinRevision(executor)})
+		t.executeCommand(&t.transitionSender, uint64(transition.To.Epoch), repeatInterval, executor,
+			replication.Command{Transition: &transition, MinRevision: t.getMinRevision(executor)})
 	}
 }
 
-func (f *siteFacts) listMembers() []replication.Member {
+func (f *observedSite) listMembers() []replication.Member {
 	source := replication.Member{Name: f.source.Name, Instance: f.record.Instances[RoleSource]}
 	target := replication.Member{Name: f.target.Name, Instance: f.record.Instances[RoleTarget]}
 	for _, bridge := range f.site.Bridges {

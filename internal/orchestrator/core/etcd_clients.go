@@ -21,7 +21,7 @@ type EtcdHost struct {
 	Group string `json:"group,omitempty"`
 }
 
-func (f *siteFacts) listFreshGateways() []NodeView { return listAnswering(f.gateways) }
+func (f *observedSite) listRecentGateways() []NodeView { return listAnswering(f.gateways) }
 
 func listAnswering(views []NodeView) []NodeView {
 	return slices.DeleteFunc(slices.Clone(views), func(view NodeView) bool { return !view.isAnswering() })
@@ -30,7 +30,7 @@ func listAnswering(views []NodeView) []NodeView {
 func (v NodeView) isAnswering() bool { return v.Status != nil && v.Age <= maxStatusAge }
 
 // listEtcdHosts returns the hosts with an etcd client on the source or on a gateway, sorted.
-func (f *siteFacts) listEtcdHosts() []EtcdHost {
+func (f *observedSite) listEtcdHosts() []EtcdHost {
 	hosts := map[EtcdHost]EtcdHost{}
 	addCounts := func(clients replication.HostClients, sourceCount, gatewayCount int64) {
 		key := EtcdHost{Host: clients.Host, Library: clients.Library, Group: clients.Group}
@@ -46,7 +46,7 @@ func (f *siteFacts) listEtcdHosts() []EtcdHost {
 			addCounts(clients, clients.ConnectionCount, 0)
 		}
 	}
-	for _, view := range f.listFreshGateways() {
+	for _, view := range f.listRecentGateways() {
 		for _, clients := range slices.Concat(view.Status.UnmanagedHosts, view.Status.LibraryHosts) {
 			addCounts(clients, 0, clients.ConnectionCount)
 		}
@@ -56,14 +56,15 @@ func (f *siteFacts) listEtcdHosts() []EtcdHost {
 	})
 }
 
-// isSourceNeeded reports whether a lost link calls for a rollback, not a detach. Any client of the source counts, unless
-// a rollback would leave every gateway without a primary. Then only those count that would lose service by a detach.
-func (f *siteFacts) isSourceNeeded() bool {
+// isSourceNeeded reports whether a lost link calls for a rollback, not a detach. Any client of the source counts,
+// unless a rollback would leave every gateway without a primary. Then only those count that would lose service by a
+// detach.
+func (f *observedSite) isSourceNeeded() bool {
 	if !f.capabilities.ServesClients {
 		// The contact is the gateways', so this says that they reach only the source.
 		return f.source.getContactAge() > 2*f.target.getContactAge()+confirmationPeriod
 	}
-	gateways := f.listFreshGateways()
+	gateways := f.listRecentGateways()
 	reachesSource := func(view NodeView) bool { return !view.Status.ReachesOnlyTarget }
 	if len(gateways) == 0 || slices.ContainsFunc(gateways, reachesSource) {
 		return f.source.mayHaveClients(hasClients)
@@ -79,7 +80,7 @@ func (f *siteFacts) isSourceNeeded() bool {
 	isIsolated := func(status *replication.Status) bool {
 		return len(status.UnmanagedHosts) > 0 && (status.Forwarding == nil || !status.Forwarding.IsReady)
 	}
-	return slices.ContainsFunc(f.source.fresh, isIsolated) &&
+	return slices.ContainsFunc(f.source.recent, isIsolated) &&
 		slices.ContainsFunc(f.listEtcdHosts(), func(host EtcdHost) bool { return host.SourceCount > host.GatewayCount })
 }
 
@@ -91,13 +92,13 @@ func countLibraryClients(clients replication.GroupClients) int64 {
 	return clients.ActiveCount - clients.PoolCount
 }
 
-func (f *siteFacts) hasStockClients(group string) bool {
+func (f *observedSite) hasStockClients(group string) bool {
 	return group == kv.GatewayGroup || kv.HasEtcdGroup(f.site.EtcdGroups, group)
 }
 
 // countClients returns the clients of group on each cluster. Its stock clients are where the gateways' connections
 // for them are, or else at the home of its route. hosts is the result of listEtcdHosts.
-func (f *siteFacts) countClients(group string, hosts []EtcdHost) (sourceCount, targetCount int64) {
+func (f *observedSite) countClients(group string, hosts []EtcdHost) (sourceCount, targetCount int64) {
 	var stockCount, movedCount int64
 	for _, host := range hosts {
 		if cmp.Or(host.Group, kv.GatewayGroup) == group {
@@ -116,7 +117,7 @@ func (f *siteFacts) countClients(group string, hosts []EtcdHost) (sourceCount, t
 }
 
 // countMovingClients returns the clients of group on the source, as countClients counts them.
-func (f *siteFacts) countMovingClients(group string) replication.GroupClients {
+func (f *observedSite) countMovingClients(group string) replication.GroupClients {
 	clients := f.source.sumClients(group)
 	clients.ActiveCount, _ = f.countClients(group, f.listEtcdHosts())
 	return clients

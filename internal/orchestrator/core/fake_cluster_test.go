@@ -84,7 +84,8 @@ func (c *fakeCluster) applyChange(change replication.Change) {
 	if next := change.Configuration; next != nil {
 		c.control.Configuration = *next
 		if next.Mode == replication.ModeStandalone {
-			c.control.Link.State, c.control.Routes = replication.LinkNone, c.control.Routes.Collapse(next.Primary, next.Epoch)
+			c.control.Link.State, c.control.Routes = replication.LinkNone,
+				c.control.Routes.Collapse(next.Primary, next.Epoch)
 		}
 	}
 }
@@ -99,10 +100,13 @@ func (c *fakeCluster) executeCommand(command *replication.Command) error {
 	case command.Resume != 0:
 		c.control.Restart = replication.Restart{}
 	case command.Compare != nil:
-		c.control.Comparison = replication.Comparison{End: command.Compare.End, Match: replication.MatchEqual, RestartID: c.control.Restart.ID}
+		c.control.Comparison = replication.Comparison{
+			End: command.Compare.End, Match: replication.MatchEqual, RestartID: c.control.Restart.ID,
+		}
 	case command.Fence != nil:
 		if c.control.HoldsCopy() && command.Fence.Configuration == current {
-			c.control.Phase, c.control.Link.State, c.control.LaterEpoch = replication.PhaseFenced, replication.LinkBroken, command.Fence.LaterEpoch
+			c.control.Phase, c.control.Link.State, c.control.LaterEpoch = replication.PhaseFenced,
+				replication.LinkBroken, command.Fence.LaterEpoch
 		}
 	case transition != nil && c.control.Phase == replication.PhaseReady && current.Epoch >= transition.To.Epoch:
 	case transition != nil && transition.Kind == replication.Promote && c.refusesPromote:
@@ -115,7 +119,8 @@ func (c *fakeCluster) executeCommand(command *replication.Command) error {
 		}
 		if !isPrimary {
 			c.control.Phase, c.control.Restart, c.control.LaterEpoch = replication.PhaseReady, replication.Restart{}, 0
-			c.control.Link.State, c.control.Routes = replication.LinkBroken, c.control.Routes.Reset(c.Name, transition.To.Epoch)
+			c.control.Link.State, c.control.Routes = replication.LinkBroken,
+				c.control.Routes.Reset(c.Name, transition.To.Epoch)
 		}
 		c.applyChange(replication.Change{Epoch: current.Epoch, Configuration: &transition.To})
 	case !isPrimary:
@@ -171,14 +176,19 @@ type fakeSite struct {
 
 func newFakeSite(site plan.Site, now time.Time) *fakeSite {
 	newCluster := func(cluster plan.Cluster) *fakeCluster {
-		return &fakeCluster{Cluster: cluster, instance: replication.InstanceID(xxh3.HashString(cluster.Endpoints[0])), term: 1, lastContact: now, lastRelayFrame: now, behindSince: now, freeDiskBytes: 1 << 30}
+		return &fakeCluster{
+			Cluster: cluster, instance: replication.InstanceID(xxh3.HashString(cluster.Endpoints[0])), term: 1,
+			lastContact: now, lastRelayFrame: now, behindSince: now, freeDiskBytes: 1 << 30,
+		}
 	}
 	s := &fakeSite{
 		Site: site, source: newCluster(site.Source), target: newCluster(site.Target), lastAcknowledged: now,
-		groupSizes: map[string]int64{"billing": 10_000, "routing": 20}, stuckCounts: map[string]int64{}, acknowledged: map[int]replication.Digest{},
+		groupSizes: map[string]int64{"billing": 10_000, "routing": 20}, stuckCounts: map[string]int64{},
+		acknowledged: map[int]replication.Digest{},
 	}
 	s.source.control = replication.Control{
-		Phase: replication.PhaseReady, Routes: replication.NewRoutes(site.Source.Name, 1), Link: replication.Link{Keyspace: 7},
+		Phase: replication.PhaseReady, Routes: replication.NewRoutes(site.Source.Name, 1),
+		Link:          replication.Link{Keyspace: 7},
 		Configuration: replication.Configuration{Epoch: 1, Primary: site.Source.Name}, FeatureVersion: version.Current,
 	}
 	return s
@@ -190,8 +200,10 @@ func (s *fakeSite) getCluster(role Role) *fakeCluster {
 
 // getNewest returns the cluster with the highest epoch.
 func (s *fakeSite) getNewest() *fakeCluster {
-	if s.target.control.Phase == replication.PhaseReady && s.target.control.Configuration.Epoch > s.source.control.Configuration.Epoch ||
-		s.source.control.Phase != replication.PhaseReady || s.target.control.IsPrimary(s.target.Name) && s.target.control.Configuration == s.source.control.Configuration {
+	if s.target.control.Phase == replication.PhaseReady &&
+		s.target.control.Configuration.Epoch > s.source.control.Configuration.Epoch ||
+		s.source.control.Phase != replication.PhaseReady || s.target.control.IsPrimary(s.target.Name) &&
+		s.target.control.Configuration == s.source.control.Configuration {
 		return s.target
 	}
 	return s.source
@@ -216,7 +228,8 @@ func (s *fakeSite) advanceTime(now time.Time) {
 		if confirmed || !isPrimary || !from.control.Link.IsRetaining() {
 			from.behindSince = now
 		}
-		if isPrimary && from.isAvailable(now) && !from.hung && (confirmed || from.control.Configuration.Mode != replication.ModeSync) {
+		if isPrimary && from.isAvailable(now) && !from.hung &&
+			(confirmed || from.control.Configuration.Mode != replication.ModeSync) {
 			s.acknowledged[len(from.log)-1] = s.writeCount
 			if now.Sub(s.lastAcknowledged) > StallTimeout/2 {
 				s.lastStallEnd = now
@@ -232,19 +245,24 @@ func (s *fakeSite) runBridge(from, to *fakeCluster, now time.Time) bool {
 	if link.State == replication.LinkSeeding && from.control.IsPrimary(from.Name) && from.pinnedSeed == link.SeedID {
 		if to.control.Link.SeedID < link.SeedID && to.control.Configuration.Epoch <= configuration.Epoch {
 			to.eraseDisks()
-			to.control, to.seedStarted = replication.Control{Phase: replication.PhaseSeeding, Configuration: configuration, Link: link}, now
+			to.control, to.seedStarted = replication.Control{
+				Phase: replication.PhaseSeeding, Configuration: configuration, Link: link,
+			}, now
 		}
-		if to.control.Phase == replication.PhaseSeeding && to.control.Link.SeedID == link.SeedID && now.Sub(to.seedStarted) >= fakeSeedDuration {
+		if to.control.Phase == replication.PhaseSeeding && to.control.Link.SeedID == link.SeedID &&
+			now.Sub(to.seedStarted) >= fakeSeedDuration {
 			from.control.Link.State, from.pinnedSeed = replication.LinkFollowing, 0
 			to.control, to.log = from.control, slices.Clone(from.log)
 			from.acknowledgedCount, to.acknowledgedCount = len(to.log), len(to.log)
 		}
 	}
 	follows := func() bool {
-		return from.control.Link.State == replication.LinkFollowing && to.control.Link.State == replication.LinkFollowing && to.control.Link.SeedID == link.SeedID &&
+		return from.control.Link.State == replication.LinkFollowing &&
+			to.control.Link.State == replication.LinkFollowing && to.control.Link.SeedID == link.SeedID &&
 			to.control.Phase == replication.PhaseReady && !to.control.IsPrimary(to.Name)
 	}
-	for follows() && len(to.log) >= from.acknowledgedCount && len(to.log) < len(from.log) && from.log[len(to.log)].Epoch == to.control.Configuration.Epoch {
+	for follows() && len(to.log) >= from.acknowledgedCount && len(to.log) < len(from.log) &&
+		from.log[len(to.log)].Epoch == to.control.Configuration.Epoch {
 		to.applyChange(from.log[len(to.log)])
 		from.acknowledgedCount, to.acknowledgedCount = len(to.log), len(to.log)
 	}
@@ -282,7 +300,8 @@ func (s *fakeSite) pollNodes(now time.Time, elapsed time.Duration, refresh bool)
 			views[index].Age += elapsed
 			views[index].Delay = cluster.pollDelay
 			views[index].Err, views[index].DialErr = cluster.pollErr, cluster.pollErr
-			if refresh && !cluster.down && !cluster.hidden && index < len(views)-max(cluster.deadNodeCount, cluster.hiddenNodeCount) {
+			if refresh && !cluster.down && !cluster.hidden &&
+				index < len(views)-max(cluster.deadNodeCount, cluster.hiddenNodeCount) {
 				views[index].Status, views[index].Age = s.getStatus(cluster, index, now), 0
 			}
 		}
@@ -293,13 +312,17 @@ func (s *fakeSite) pollNodes(now time.Time, elapsed time.Duration, refresh bool)
 func (s *fakeSite) getStatus(c *fakeCluster, index int, now time.Time) *replication.Status {
 	position := replication.Position{Sequence: replication.Sequence(len(c.log)), Revision: kv.Revision(len(c.log) + 1)}
 	status := &replication.Status{
-		Cluster: c.Name, Node: fmt.Sprint("n", index), Version: c.Version.String(), Term: c.term, Instance: c.instance, BuildVersion: version.Current,
-		IsLeader: index == c.leaderIndex && c.isAvailable(now), Serving: c.isAvailable(now),
-		Control: c.control, Position: position, Released: position,
-		Acknowledged:   replication.Position{Sequence: replication.Sequence(c.acknowledgedCount), Revision: kv.Revision(c.acknowledgedCount + 1)},
-		PeerContactAge: now.Sub(c.lastContact), RelaySilence: now.Sub(c.lastRelayFrame), Lag: now.Sub(c.behindSince), WriteLatency: c.writeLatency,
-		Headroom: headroom.Reading{Latency: c.writeLatency, Limit: 40 * time.Millisecond},
-		KeyCount: 1, LeaseCount: 60, DataBytes: 1 << 20, FreeDiskBytes: c.freeDiskBytes, PinnedSeed: c.pinnedSeed,
+		Cluster: c.Name, Node: fmt.Sprint("n", index), Version: c.Version.String(), Term: c.term, Instance: c.instance,
+		BuildVersion: version.Current,
+		IsLeader:     index == c.leaderIndex && c.isAvailable(now), Serving: c.isAvailable(now),
+		Control: c.control, Position: position, Visible: position,
+		Acknowledged: replication.Position{
+			Sequence: replication.Sequence(c.acknowledgedCount), Revision: kv.Revision(c.acknowledgedCount + 1),
+		},
+		PeerContactAge: now.Sub(c.lastContact), RelayIdleTime: now.Sub(c.lastRelayFrame), Lag: now.Sub(c.behindSince),
+		WriteLatency: c.writeLatency,
+		Headroom:     headroom.Reading{Latency: c.writeLatency, Limit: 40 * time.Millisecond},
+		KeyCount:     1, LeaseCount: 60, DataBytes: 1 << 20, FreeDiskBytes: c.freeDiskBytes, PinnedSeed: c.pinnedSeed,
 		ExpiredLeaseCount: c.expiredLeaseCount, FailedRequestCount: c.failedCount,
 	}
 	if c.isAvailable(now) {
@@ -312,14 +335,17 @@ func (s *fakeSite) getStatus(c *fakeCluster, index int, now time.Time) *replicat
 		}
 	}
 	if index == c.clientNodeIndex {
-		if status.UnmanagedClients = c.unmanagedClients; len(c.unmanagedClients) > 0 {
+		status.UnmanagedClients = c.unmanagedClients
+		if len(c.unmanagedClients) > 0 {
 			status.UnmanagedHosts = []replication.HostClients{{
-				Host: "127.0.0.1", Library: replication.LibraryClientv3, ConnectionCount: int64(len(c.unmanagedClients)),
+				Host: "127.0.0.1", Library: replication.LibraryClientv3,
+				ConnectionCount: int64(len(c.unmanagedClients)),
 			}}
 		}
 		for _, group := range slices.Sorted(maps.Keys(s.groupSizes)) {
 			count := s.countClients(c, group, now)
-			status.Groups = append(status.Groups, replication.GroupClients{Group: group, ActiveCount: count, WatchCount: 10 * count})
+			status.Groups = append(status.Groups,
+				replication.GroupClients{Group: group, ActiveCount: count, WatchCount: 10 * count})
 		}
 	}
 	if c.modifyStatus != nil {

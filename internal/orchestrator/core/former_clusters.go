@@ -11,7 +11,8 @@ import (
 // maxFormerClusterCount bounds the former clusters of a site. The oldest is dropped first.
 const maxFormerClusterCount = 16
 
-// FormerCluster is a standby that the site's plan or record no longer describes. Restored from a backup, it could act as a primary.
+// FormerCluster is a standby that the site's plan or record no longer describes. Restored from a backup, it could act
+// as a primary.
 type FormerCluster struct {
 	Cluster  plan.Cluster  `json:"cluster"`
 	Keyspace kv.KeyspaceID `json:"keyspace"`
@@ -35,7 +36,8 @@ func (s SiteState) listFormerClusters(next SiteState) []FormerCluster {
 	isProvisional := s.Replaced != nil && former.Epoch <= s.Replaced.Record.Transition.To.Epoch &&
 		!standby.Equal(s.Replaced.Site.Source) && !standby.Equal(s.Replaced.Site.Target)
 	hasHeldCopy := role == RoleSource || s.Record.Seed > s.Record.EarlierPlanSeed
-	if former.Epoch == 0 || !s.Site.GetCapabilities().TracksHistory || isProvisional || !hasHeldCopy || next.Record.Transition.To.Epoch > 0 && nextStandby.Equal(standby) {
+	if former.Epoch == 0 || !s.Site.GetCapabilities().TracksHistory || isProvisional || !hasHeldCopy ||
+		next.Record.Transition.To.Epoch > 0 && nextStandby.Equal(standby) {
 		return next.FormerClusters
 	}
 	kept := slices.DeleteFunc(slices.Clone(next.FormerClusters), func(earlier FormerCluster) bool {
@@ -44,11 +46,12 @@ func (s SiteState) listFormerClusters(next SiteState) []FormerCluster {
 	return append(kept[max(0, len(kept)+1-maxFormerClusterCount):], former)
 }
 
-// FindFormerClusterFence returns the command that fences former, or nil unless views show it as a primary of an ended epoch.
-// A cluster that has become a site's primary again is left to that site's Machine.
+// FindFormerClusterFence returns the command that fences former, or nil unless views show it as a primary of an ended
+// epoch. A cluster that has become a site's primary again is left to that site's Machine.
 func (s State) FindFormerClusterFence(former FormerCluster, views []NodeView) *replication.Command {
 	for _, site := range s.Sites {
-		if site.Record.Transition.To.Epoch > 0 && site.Record.Keyspace == former.Keyspace && site.countPrimaryEndpoints(former.Cluster) > 0 {
+		if site.Record.Transition.To.Epoch > 0 && site.Record.Keyspace == former.Keyspace &&
+			site.countPrimaryEndpoints(former.Cluster) > 0 {
 			return nil
 		}
 	}

@@ -20,14 +20,19 @@ func (s *simulation) findFormerSourceFence() *replication.Command {
 	return nil
 }
 
-// submitNextPlan submits actions with a plan that leads from the target to a third cluster, under the site name siteName.
+// submitNextPlan submits actions with a plan that leads from the target to a third cluster, under the site name
+// siteName.
 func (s *simulation) submitNextPlan(siteName string, actions ...Action) {
 	nextPlan := newTestPlan(1)
 	planned := &nextPlan.Sites[0]
 	planned.Name, planned.Source, planned.Target = siteName, planned.Target, s.newSpareCluster().Cluster
 	planned.Target.Name = "third"
 	for _, action := range actions {
-		s.state, _ = s.state.Apply(Entry{Submission: &Submission{ID: OperationID(action), Plan: nextPlan, Sites: []string{siteName}, Step: Step{Action: action}}})
+		s.state, _ = s.state.Apply(Entry{
+			Submission: &Submission{
+				ID: OperationID(action), Plan: nextPlan, Sites: []string{siteName}, Step: Step{Action: action},
+			},
+		})
 	}
 }
 
@@ -56,7 +61,11 @@ func TestReplacedSourceIsFencedDuringAMigration(t *testing.T) {
 	s.runSteps("run")
 	replaced := newTestPlan(1)
 	replaced.Sites[0].Source.Endpoints = s.newSpareCluster().Endpoints
-	s.state, _ = s.state.Apply(Entry{Submission: &Submission{ID: "a", Plan: replaced, Sites: []string{s.Name}, Step: Step{Action: ActionResume}, ReplacePlan: true}})
+	s.state, _ = s.state.Apply(Entry{
+		Submission: &Submission{
+			ID: "a", Plan: replaced, Sites: []string{s.Name}, Step: Step{Action: ActionResume}, ReplacePlan: true,
+		},
+	})
 	s.source.control = backup
 	if s.findFormerSourceFence() == nil {
 		t.Error("the restored source gets no fence")
@@ -92,12 +101,18 @@ func TestRefusedPlansAddNoFormerCluster(t *testing.T) {
 	for _, site := range newTestPlan(3).Sites[1:] {
 		mistyped, id := newTestPlan(1), OperationID(site.Name)
 		mistyped.Sites[0].Source = site.Source
-		s.state, _ = s.state.Apply(Entry{Submission: &Submission{ID: id, Plan: mistyped, Sites: []string{s.Name}, Step: Step{Action: ActionSeed}}})
-		s.commitDecision(Decision{Term: s.state.Term, Site: s.Name, Version: s.state.Sites[s.Name].Version, Record: s.getRecord(), Outcome: OutcomeRefused})
+		s.state, _ = s.state.Apply(Entry{
+			Submission: &Submission{ID: id, Plan: mistyped, Sites: []string{s.Name}, Step: Step{Action: ActionSeed}},
+		})
+		s.commitDecision(Decision{
+			Term: s.state.Term, Site: s.Name, Version: s.state.Sites[s.Name].Version, Record: s.getRecord(),
+			Outcome: OutcomeRefused,
+		})
 	}
-	if actual := s.state.Sites[s.Name].FormerClusters; !slices.EqualFunc(actual, []*fakeCluster{s.source}, func(former FormerCluster, expected *fakeCluster) bool {
-		return former.Cluster.Equal(expected.Cluster)
-	}) {
+	if actual := s.state.Sites[s.Name].FormerClusters; !slices.EqualFunc(actual, []*fakeCluster{s.source},
+		func(former FormerCluster, expected *fakeCluster) bool {
+			return former.Cluster.Equal(expected.Cluster)
+		}) {
 		t.Errorf("the former clusters are %+v, expected only the retired source", actual)
 	}
 }

@@ -13,13 +13,13 @@ import (
 const abandonRemedy = "; or, to cut off the clients of its addresses, cutover retire --abandon-source"
 
 // isForwardingPlanned reports whether the source's nodes are to serve their addresses after a retire.
-func (f *siteFacts) isForwardingPlanned() bool {
+func (f *observedSite) isForwardingPlanned() bool {
 	return f.source.Version == codec.V1 && len(f.site.ListGateways()) > 0
 }
 
-// checkForwarding passes if each source node that answers has proven that it can forward. Without gateways
+// checkForwarding passes if each source node that answers has verified that it can forward. Without gateways
 // it passes if the source has no etcd client.
-func (f *siteFacts) checkForwarding() *refusal {
+func (f *observedSite) checkForwarding() *refusal {
 	if operation := f.record.Operation; operation != nil && operation.Step.AbandonsSource {
 		return nil
 	}
@@ -29,15 +29,17 @@ func (f *siteFacts) checkForwarding() *refusal {
 			return nil
 		}
 		return refuseTemporarily("give the bridges a gateway in the plan, and restart them"+abandonRemedy,
-			"the plan has no gateway to which cluster %s could forward etcd client %s", f.source.Name, formatList(addresses))
+			"the plan has no gateway to which cluster %s could forward etcd client %s", f.source.Name,
+			formatList(addresses))
 	}
 	if used := f.primary.latest.Control.GetFeatureVersion(); used < version.Version4 {
 		return refuseTemporarily("upgrade every node and bridge"+abandonRemedy,
-			"cluster %s cannot forward its clients at feature version %d, and needs %d", f.source.Name, used, version.Version4)
+			"cluster %s cannot forward its clients at feature version %d, and needs %d", f.source.Name, used,
+			version.Version4)
 	}
 	planned, _ := f.getPlannedTopology()
 	var problems []string
-	for _, status := range f.source.fresh {
+	for _, status := range f.source.recent {
 		if problem := describeForwardingProblem(status, planned.Gateways); problem != "" {
 			problems = append(problems, fmt.Sprintf("node %s %s", status.Node, problem))
 		}
@@ -63,8 +65,8 @@ func describeForwardingProblem(status *replication.Status, gateways []replicatio
 }
 
 // countForwardingNodes returns how many of the source's nodes that answer know of the retire, and how many will.
-func (f *siteFacts) countForwardingNodes() (forwardingCount, readyCount int) {
-	for _, status := range f.source.fresh {
+func (f *observedSite) countForwardingNodes() (forwardingCount, readyCount int) {
+	for _, status := range f.source.recent {
 		if status.Forwarding != nil && status.Forwarding.IsRetired {
 			forwardingCount++
 		}
@@ -76,12 +78,13 @@ func (f *siteFacts) countForwardingNodes() (forwardingCount, readyCount int) {
 }
 
 // describeRetiredSource tells the operator what may be stopped.
-func (f *siteFacts) describeRetiredSource() string {
+func (f *observedSite) describeRetiredSource() string {
 	forwardingCount, _ := f.countForwardingNodes()
 	if forwardingCount == 0 {
 		return fmt.Sprintf("cluster %s is retired, and its addresses serve no client; "+
 			"stop its nodes, and the bridges unless their gateways have clients", f.source.Name)
 	}
 	return fmt.Sprintf("cluster %s is retired, and %d of its %d nodes forward their clients to the gateways; "+
-		"stop them once cutover status lists no client of their addresses", f.source.Name, forwardingCount, len(f.source.Endpoints))
+		"stop them once cutover status lists no client of their addresses", f.source.Name, forwardingCount,
+		len(f.source.Endpoints))
 }

@@ -19,7 +19,8 @@ func newForwardingSimulation(t *testing.T, change func(*replication.Status)) *si
 	s.source.modifyStatus = func(status *replication.Status) {
 		status.Control.FeatureVersion = version.Version4
 		status.Forwarding = &replication.Forwarding{
-			TopologyVersion: status.Control.Topology.Version, IsReady: true, IsRetired: status.Control.Phase == replication.PhaseFenced,
+			TopologyVersion: status.Control.Topology.Version, IsReady: true,
+			IsRetired: status.Control.Phase == replication.PhaseFenced,
 		}
 		change(status)
 	}
@@ -29,7 +30,9 @@ func newForwardingSimulation(t *testing.T, change func(*replication.Status)) *si
 func TestRetireNeedsProofOfForwardingFromEachNode(t *testing.T) {
 	for expected, change := range map[string]func(*replication.Status){
 		"node n3 runs a release that does not forward": func(status *replication.Status) { status.Forwarding = nil },
-		"node n3 has not stored the plan's gateways":   func(status *replication.Status) { status.Forwarding.TopologyVersion = 1 },
+		"node n3 has not stored the plan's gateways": func(status *replication.Status) {
+			status.Forwarding.TopologyVersion = 1
+		},
 		`node n3 reaches no gateway ("refused")`: func(status *replication.Status) {
 			status.Forwarding.IsReady, status.Forwarding.Problem = false, "refused"
 		},
@@ -59,8 +62,10 @@ func TestBothClustersFollowThePlansTopologyAfterRetire(t *testing.T) {
 	s := newForwardingSimulation(t, func(*replication.Status) {})
 	s.runSteps("run --retire")
 	first := s.source.control.Topology
-	if name := first.FindNodeName("new", s.Target.Endpoints[2]); name != "n2" || !first.HasSameServers(&s.target.control.Topology) {
-		t.Fatalf("the topologies are %+v and %+v, expected equal ones with the nodes' names", first, s.target.control.Topology)
+	if name := first.FindNodeName("new", s.Target.Endpoints[2]); name != "n2" ||
+		!first.HasSameServers(&s.target.control.Topology) {
+		t.Fatalf("the topologies are %+v and %+v, expected equal ones with the nodes' names", first,
+			s.target.control.Topology)
 	}
 	// A node that is down keeps its name.
 	s.source.deadNodeCount = 1
@@ -76,7 +81,8 @@ func TestBothClustersFollowThePlansTopologyAfterRetire(t *testing.T) {
 	for _, cluster := range []*fakeCluster{s.source, s.target} {
 		topology := cluster.control.Topology
 		if topology.Version <= first.Version || fmt.Sprint(topology.Gateways) != "[{bridge-1 127.0.0.1:901 false}]" {
-			t.Errorf("cluster %s has %+v, expected the new gateway and a version above %d", cluster.Name, topology, first.Version)
+			t.Errorf("cluster %s has %+v, expected the new gateway and a version above %d", cluster.Name, topology,
+				first.Version)
 		}
 	}
 }
@@ -89,7 +95,9 @@ func TestDryRunCountsStockClientsInsteadOfTheGatewaysConnections(t *testing.T) {
 		})
 		s.runFor(time.Second)
 		report := fmt.Sprint(RunPreflight(s.plan.Sites[0], s.plan.ApplyDefaults(), s.views, Step{Action: ActionRun}))
-		for _, expected := range []string{fmt.Sprintf(" %d clients, ", connectionCount), fmt.Sprintf("move %d clients", connectionCount)} {
+		for _, expected := range []string{
+			fmt.Sprintf(" %d clients, ", connectionCount), fmt.Sprintf("move %d clients", connectionCount),
+		} {
 			if !strings.Contains(report, expected) {
 				t.Errorf("the report is %s, expected %q", report, expected)
 			}

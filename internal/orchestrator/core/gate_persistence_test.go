@@ -75,7 +75,9 @@ func TestOneClientDoesNotHoldOtherGroupsOnTheTarget(t *testing.T) {
 			}
 		}
 		id := s.submitStep(step)
-		if waited := s.runUntil("the last group returns", func() bool { return s.getRoute("search").Home == "old" }); waited >= drainTimeout {
+		if waited := s.runUntil("the last group returns", func() bool {
+			return s.getRoute("search").Home == "old"
+		}); waited >= drainTimeout {
 			t.Errorf("%s: the last group waited %s for a client of the first", step, waited)
 		}
 		s.expectOutcome(id, OutcomeInterrupted, `1 responsive clients of group "billing"`)

@@ -17,17 +17,19 @@ type GatewayStatus struct {
 	Capacity *replication.Capacity `json:"capacity,omitempty"`
 }
 
-func (f *siteFacts) listDedicatedGateways() []NodeView {
+func (f *observedSite) listDedicatedGateways() []NodeView {
 	addresses := f.site.ListDedicatedGateways()
 	return slices.DeleteFunc(slices.Clone(f.gateways), func(view NodeView) bool {
 		return !slices.Contains(addresses, view.Address)
 	})
 }
 
-func (f *siteFacts) describeGateways() (gateways []GatewayStatus) {
+func (f *observedSite) describeGateways() (gateways []GatewayStatus) {
 	for _, planned := range f.site.Gateways {
 		var view NodeView
-		if index := slices.IndexFunc(f.gateways, func(view NodeView) bool { return view.Address == planned.Address }); index >= 0 {
+		if index := slices.IndexFunc(f.gateways, func(view NodeView) bool {
+			return view.Address == planned.Address
+		}); index >= 0 {
 			view = f.gateways[index]
 		}
 		gateway := GatewayStatus{Name: planned.Name, Address: planned.Address}
@@ -48,7 +50,7 @@ func (f *siteFacts) describeGateways() (gateways []GatewayStatus) {
 }
 
 // findGatewayProblem says why status is not that of a serving gateway called name of this site, or returns "".
-func (f *siteFacts) findGatewayProblem(name string, status *replication.Status) string {
+func (f *observedSite) findGatewayProblem(name string, status *replication.Status) string {
 	switch keyspace := f.getKeyspace(); {
 	case status.Node != name:
 		return fmt.Sprintf("answers as %q", status.Node)
@@ -61,7 +63,7 @@ func (f *siteFacts) findGatewayProblem(name string, status *replication.Status) 
 }
 
 // checkGateways fails if a dedicated gateway serves no client.
-func (f *siteFacts) checkGateways() *refusal {
+func (f *observedSite) checkGateways() *refusal {
 	var problems []string
 	for _, gateway := range f.describeGateways() {
 		if gateway.Problem != "" {

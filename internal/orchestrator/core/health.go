@@ -41,7 +41,7 @@ type rateTracker struct {
 	samples []sample
 }
 
-func (r *rateTracker) addSample(now time.Time, facts *siteFacts) {
+func (r *rateTracker) addSample(now time.Time, observed *observedSite) {
 	if len(r.nodes) == 0 {
 		r.samples = nil // An interval without counters would count as one without errors.
 	}
@@ -53,9 +53,9 @@ func (r *rateTracker) addSample(now time.Time, facts *siteFacts) {
 		return
 	}
 	nodes := map[string]counters{}
-	for _, cluster := range []*clusterFacts{facts.source, facts.target} {
+	for _, cluster := range []*observedCluster{observed.source, observed.target} {
 		for _, view := range cluster.views {
-			if !cluster.isFresh(view) {
+			if !cluster.isRecent(view) {
 				continue
 			}
 			current := counters{view.Status.FailedRequestCount, view.Status.ExpiredLeaseCount}
@@ -65,13 +65,14 @@ func (r *rateTracker) addSample(now time.Time, facts *siteFacts) {
 				continue
 			}
 			latest.errorCount += max(0, current.errorCount-previous.errorCount)
-			if view.Status == cmp.Or(facts.primary.leader, facts.primary.latest) { // Every node applies each expiry.
+			// Every node applies each expiry.
+			if view.Status == cmp.Or(observed.primary.leader, observed.primary.latest) {
 				latest.expiryCount += max(0, current.expiryCount-previous.expiryCount)
 			}
 		}
 	}
-	if !facts.capabilities.ServesClients {
-		for _, view := range facts.listFreshGateways() {
+	if !observed.capabilities.ServesClients {
+		for _, view := range observed.listRecentGateways() {
 			current := counters{errorCount: view.Status.FailedRequestCount}
 			if previous, found := r.nodes[view.Address]; found {
 				latest.errorCount += max(0, current.errorCount-previous.errorCount)
@@ -79,7 +80,7 @@ func (r *rateTracker) addSample(now time.Time, facts *siteFacts) {
 			nodes[view.Address] = current
 		}
 	}
-	latest.time, latest.clientCounts = now, facts.countGroupClients()
+	latest.time, latest.clientCounts = now, observed.countGroupClients()
 	r.nodes = nodes
 	r.samples = append(r.samples[max(0, len(r.samples)+1-maxSampleCount):], latest)
 }
@@ -135,7 +136,7 @@ func (t *tick) findHealthProblem() (problem string, isKnown bool) {
 		return "", true
 	case t.waitForRates():
 		return "", false
-	case operation.Baseline == nil: // An adoption added the bake, or the log had format 2.
+	case operation.Baseline == nil: // A reconciliation added the bake, or the log had format 2.
 		t.recordBaseline()
 		t.next.LacksBaseline = true
 		if operation.hasTask(taskBake) {
@@ -147,7 +148,8 @@ func (t *tick) findHealthProblem() (problem string, isKnown bool) {
 	problem = cmp.Or(t.findRateProblem(), t.findClientLoss())
 	if operation.ExceedsBaseline != (problem != "") {
 		operation.ExceedsBaseline = problem != ""
-		t.decide(DecisionAdvance, "%s", cmp.Or(problem, "failed requests, lease expiries and clients are within their gates again"))
+		t.decide(DecisionAdvance, "%s",
+			cmp.Or(problem, "failed requests, lease expiries and clients are within their gates again"))
 		return "", false
 	}
 	if problem != "" || !operation.isAtTask(taskBake) {
@@ -181,14 +183,18 @@ func (t *tick) pauseIfUnhealthy(group string) bool {
 		return !isKnown
 	}
 	paused := t.measureDuration(t.getTaskTimer(timerFailedHealthGate))
-	t.reportActivity("paused for %s of %s because %s", paused.Round(time.Second), *t.settings.Gates.RollbackAfter, problem)
+	t.reportActivity("paused for %s of %s because %s", paused.Round(time.Second), *t.settings.Gates.RollbackAfter,
+		problem)
 	if paused < *t.settings.Gates.RollbackAfter {
 		return true
 	}
-	failure := fmt.Sprintf("%s, and that persisted for gates.rollback_after %s", problem, *t.settings.Gates.RollbackAfter)
+	failure := fmt.Sprintf("%s, and that persisted for gates.rollback_after %s", problem,
+		*t.settings.Gates.RollbackAfter)
 	if group == "" {
 		t.recordPendingBake("") // A log of format 2 records no pending bake.
-		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%s; cluster %s is still the primary; next: cutover rollback all, or cutover run", failure, t.primary.Name))
+		t.endOperation(OutcomeInterrupted,
+			fmt.Sprintf("%s; cluster %s is still the primary; next: cutover rollback all, or cutover run", failure,
+				t.primary.Name))
 		return true
 	}
 	operation := t.next.Operation
@@ -244,7 +250,9 @@ func (t *tick) recordPendingBake(group string) {
 
 // recordGroupBake replaces the pending bake of group, and drops those of groups that have left the plan.
 func (t *tick) recordGroupBake(group string, baseline *HealthLevels) {
-	others := t.record.PendingGroupBake.removeGroups(func(other string) bool { return other == group || !slices.Contains(t.site.ListGroups(), other) })
+	others := t.record.PendingGroupBake.removeGroups(func(other string) bool {
+		return other == group || !slices.Contains(t.site.ListGroups(), other)
+	})
 	t.next.PendingGroupBake = &GroupBake{Group: group, Baseline: baseline, Next: others}
 }
 
@@ -252,16 +260,19 @@ func (t *tick) clearPendingBake(group string) {
 	if group == "" {
 		t.next.HasPendingBake, t.next.PendingBakeBaseline = false, nil
 	} else {
-		t.next.PendingGroupBake = t.record.PendingGroupBake.removeGroups(func(other string) bool { return other == group })
+		t.next.PendingGroupBake = t.record.PendingGroupBake.removeGroups(func(other string) bool {
+			return other == group
+		})
 	}
 }
 
-// requireBakeAfterPromote adds the pending bake to the decision that makes the target the primary, so that no interruption skips it.
+// requireBakeAfterPromote adds the pending bake to the decision that makes the target the primary, so that no
+// interruption skips it.
 func (t *tick) requireBakeAfterPromote() {
 	switch {
 	case t.record.Transition.To.Primary == t.target.Name || t.next.Transition.To.Primary != t.target.Name:
 	case t.record.Transition.To.Epoch == 0 && t.record.HasPendingBake: // The site's earlier name recorded the promote.
-	case t.decision.Kind == DecisionAdopt: // The log has lost the promote, and the outcome of its bake.
+	case t.decision.Kind == DecisionReconcile: // The log has lost the promote, and the outcome of its bake.
 		t.next.HasPendingBake, t.next.PendingBakeBaseline = true, nil
 	case t.record.Operation.hasTask(taskBake):
 		t.recordPendingBake("")
@@ -274,19 +285,22 @@ func (r Record) getMovedRoutes() replication.Routes {
 
 func (t *tick) recordMovedRoute(group string) {
 	routes, planned := t.record.getMovedRoutes().With(t.getRoute(group)), t.site.ListGroups()
-	routes.Groups = slices.DeleteFunc(routes.Groups, func(route replication.Route) bool { return !slices.Contains(planned, route.Group) })
+	routes.Groups = slices.DeleteFunc(routes.Groups, func(route replication.Route) bool {
+		return !slices.Contains(planned, route.Group)
+	})
 	t.next.MovedRoutes = &routes
 }
 
-// requireBakeAfterAdoptedMove adds a pending bake if statuses show a move that the log lacks, because the outcome of its bake is lost too.
-// The baselines are lost as well, so the last such group's bake suffices. A status may be nil.
-func (t *tick) requireBakeAfterAdoptedMove(statuses ...*replication.Status) {
+// requireBakeAfterReconciledMove adds a pending bake if statuses show a move that the log lacks, because the outcome of
+// its bake is lost too. The baselines are lost as well, so the last such group's bake suffices. A status may be nil.
+func (t *tick) requireBakeAfterReconciledMove(statuses ...*replication.Status) {
 	for _, group := range slices.Backward(t.site.ListGroups()) {
 		for _, status := range statuses {
 			if status == nil {
 				continue
 			}
-			if route := status.Control.Routes.Get(group); route.Home == t.target.Name && route.Epoch != t.record.getMovedRoutes().Get(group).Epoch {
+			if route := status.Control.Routes.Get(group); route.Home == t.target.Name &&
+				route.Epoch != t.record.getMovedRoutes().Get(group).Epoch {
 				if _, isPending := t.record.findPendingBake(group); !isPending {
 					t.recordGroupBake(group, nil)
 				}

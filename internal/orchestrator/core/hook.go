@@ -54,7 +54,8 @@ func (t *tick) pollHooks() (failed *refusal, isKnown bool) {
 		}
 		switch {
 		case poll.lastError != nil && failed == nil:
-			failed = refuseTemporarily("repeat the step once it passes, or remove it from the plan and add --replace-plan",
+			failed = refuseTemporarily(
+				"repeat the step once it passes, or remove it from the plan and add --replace-plan",
 				"hook %q fails: %v", hook.Name, poll.lastError)
 		// An older answer is from before a pause.
 		case t.now.Sub(poll.answered) > HookTimeout+2*hookInterval:
@@ -79,7 +80,8 @@ func (t *tick) findHookPoll(hook plan.Hook) *hookPoll {
 
 // waitForHooks reports whether a hook keeps task from starting. A bake asks its hooks as one of its health gates.
 func (t *tick) waitForHooks(task Task) bool {
-	if len(t.settings.Hooks) == 0 || t.record.Operation.TaskStarted || task.Kind == taskBake || t.describeEffect(task) == alreadyDone {
+	if len(t.settings.Hooks) == 0 || t.record.Operation.TaskStarted || task.Kind == taskBake ||
+		t.describeEffect(task) == alreadyDone {
 		return false
 	}
 	failed, isKnown := t.pollHooks()

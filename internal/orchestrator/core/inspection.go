@@ -68,7 +68,7 @@ func (r *PreflightReport) AddFindings(findings []replication.Finding, err error)
 }
 
 // listSnapshotChecks is listChecks for a site whose standby need not run before its seed.
-func (f *siteFacts) listSnapshotChecks() (checks []Check, firstFailure *refusal) {
+func (f *observedSite) listSnapshotChecks() (checks []Check, firstFailure *refusal) {
 	var list checkList
 	list.addGate("identity", f.checkIdentity(), "the nodes of each cluster agree on its id")
 	list.addQuorumGate(f.primary)

@@ -38,47 +38,53 @@ type ClientEntry struct {
 
 // ListClients returns the clients in observation, whose statuses have their Sessions.
 func ListClients(site plan.Site, observation Observation) Inventory {
-	f := newSiteFacts(site, plan.Settings{}.ApplyDefaults(), Record{}, observation)
+	f := newObservedSite(site, plan.Settings{}.ApplyDefaults(), Record{}, observation)
 	inventory := Inventory{Site: site.Name, Clients: []ClientEntry{}, EtcdHosts: f.listEtcdHosts()}
 	if !f.capabilities.ServesClients {
 		return inventory
 	}
-	for _, cluster := range []*clusterFacts{f.source, f.target} {
+	for _, cluster := range []*observedCluster{f.source, f.target} {
 		if f.isRetired() && cluster == f.source {
 			continue
 		}
 		for _, view := range cluster.views {
-			if !cluster.isFresh(view) {
+			if !cluster.isRecent(view) {
 				inventory.UnlistedNodes = append(inventory.UnlistedNodes, cluster.describeNodeProblem(view))
 			} else if view.Status.BuildVersion < version.Version4 {
-				inventory.UnlistedNodes = append(inventory.UnlistedNodes, view.Address+" runs a release that lists no clients")
+				inventory.UnlistedNodes = append(inventory.UnlistedNodes,
+					view.Address+" runs a release that lists no clients")
 			}
 		}
 	}
 	inventory.Clients = append(inventory.Clients, f.listClientsOf(f.source)...)
 	inventory.Clients = append(inventory.Clients, f.listClientsOf(f.target)...)
 	slices.SortFunc(inventory.Clients, func(a, b ClientEntry) int {
-		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Identity, b.Identity), cmp.Compare(a.Address, b.Address))
+		return cmp.Or(cmp.Compare(a.Group, b.Group), cmp.Compare(a.Identity, b.Identity),
+			cmp.Compare(a.Address, b.Address))
 	})
 	return inventory
 }
 
-func (f *siteFacts) listClientsOf(cluster *clusterFacts) (entries []ClientEntry) {
+func (f *observedSite) listClientsOf(cluster *observedCluster) (entries []ClientEntry) {
 	other, reachesOther := f.getOtherCluster(cluster), map[kv.ClientID]bool{}
-	for _, status := range other.fresh {
+	for _, status := range other.recent {
 		for _, session := range status.Sessions {
 			reachesOther[session.Client] = true
 		}
 	}
-	isOtherListed := other.countNodes(func(status *replication.Status) bool { return status.BuildVersion >= version.Version4 }) > 0
-	for _, status := range cluster.fresh {
+	isOtherListed := other.countNodes(func(status *replication.Status) bool {
+		return status.BuildVersion >= version.Version4
+	}) > 0
+	for _, status := range cluster.recent {
 		for _, session := range status.Sessions {
 			if session.State == replication.SessionIdle {
 				continue
 			}
 			entry := ClientEntry{
-				ID: session.Client, Group: session.Group, Identity: session.Identity, Address: session.Address, Cluster: cluster.Name,
-				Node: status.Node, UsesGateway: session.UsesGateway, State: session.State, WatchCount: session.WatchCount,
+				ID: session.Client, Group: session.Group, Identity: session.Identity, Address: session.Address,
+				Cluster: cluster.Name,
+				Node:    status.Node, UsesGateway: session.UsesGateway, State: session.State,
+				WatchCount: session.WatchCount,
 			}
 			switch {
 			case reachesOther[session.Client] || f.isRetired():
@@ -98,12 +104,14 @@ func (i Inventory) CheckClients() []Check {
 	var names []string
 	for _, entry := range i.Clients {
 		if entry.Problem != "" {
-			names = append(names, fmt.Sprintf("%s at %s", cmp.Or(entry.Identity, fmt.Sprintf("group %q", entry.Group)), entry.Address))
+			names = append(names,
+				fmt.Sprintf("%s at %s", cmp.Or(entry.Identity, fmt.Sprintf("group %q", entry.Group)), entry.Address))
 		}
 	}
 	if len(names) == 0 {
 		return nil
 	}
 	return []Check{{Name: "clients", Severity: SeverityWarning, Message: fmt.Sprintf(
-		"%d clients may be unable to follow a move: %s; next: cutover clients --problems", len(names), formatList(names))}}
+		"%d clients may be unable to follow a move: %s; next: cutover clients --problems", len(names),
+		formatList(names))}}
 }

@@ -25,7 +25,7 @@ var (
 
 // CheckInit returns nil if a keyspace may be created on the source of site, because no party holds or knows one.
 func CheckInit(site plan.Site, observation Observation, orchestrator OrchestratorView) error {
-	f := newSiteFacts(site, plan.Settings{}.ApplyDefaults(), Record{}, observation)
+	f := newObservedSite(site, plan.Settings{}.ApplyDefaults(), Record{}, observation)
 	if failed := f.checkIdentity(); failed != nil {
 		return errors.New(failed.reason)
 	}
@@ -40,12 +40,17 @@ func CheckInit(site plan.Site, observation Observation, orchestrator Orchestrato
 		return fmt.Errorf("%w: %s", ErrSourceUnavailable, failed.reason)
 	}
 	if keyspace, found := f.target.findKeyspace(); found {
-		return fmt.Errorf("cluster %s holds the site's keyspace %d, and a second keyspace on cluster %s would split the clients; see %s for the next step",
+		return fmt.Errorf(
+			"cluster %s holds the site's keyspace %d, and a second keyspace on cluster %s would split the clients; "+
+				"see %s for the next step",
 			f.target.Name, keyspace, f.source.Name, commandStatus)
 	}
-	if known := orchestrator.Orchestration; known != nil && (known.Transition.To.Epoch != 0 || known.EarlierEpoch != 0 && !known.IsEpochInherited) {
-		return fmt.Errorf("the orchestrator has recorded epoch %d of this site's keyspace; restore a cluster from a backup; "+
-			"or, to start without its data, give the site another name in the plan, repeat init, and then run cutover resume --replace-plan",
+	if known := orchestrator.Orchestration; known != nil &&
+		(known.Transition.To.Epoch != 0 || known.EarlierEpoch != 0 && !known.IsEpochInherited) {
+		return fmt.Errorf(
+			"the orchestrator has recorded epoch %d of this site's keyspace; restore a cluster from a backup; "+
+				"or, to start without its data, give the site another name in the plan, repeat init, and then run "+
+				"cutover resume --replace-plan",
 			cmp.Or(known.Transition.To.Epoch, known.EarlierEpoch))
 	}
 	if failed := f.target.checkHealth(); failed != nil {
@@ -57,8 +62,9 @@ func CheckInit(site plan.Site, observation Observation, orchestrator Orchestrato
 	return nil
 }
 
-// findKeyspace returns the keyspace of any node that has ever reported one. A cluster does not lose it while its disks last.
-func (c *clusterFacts) findKeyspace() (keyspace kv.KeyspaceID, found bool) {
+// findKeyspace returns the keyspace of any node that has ever reported one. A cluster does not lose it while its disks
+// last.
+func (c *observedCluster) findKeyspace() (keyspace kv.KeyspaceID, found bool) {
 	for _, view := range c.views {
 		if view.Status != nil && view.Status.Control.Phase != replication.PhaseEmpty {
 			keyspace, found = max(keyspace, view.Status.Control.Link.Keyspace), true
@@ -67,50 +73,59 @@ func (c *clusterFacts) findKeyspace() (keyspace kv.KeyspaceID, found bool) {
 	return keyspace, found
 }
 
-// checkCopyExists fails if the orchestrator knows the site's keyspace, the primary is empty, and the standby shows no copy either.
-func (f *siteFacts) checkCopyExists() *refusal {
-	isEmpty := func(c *clusterFacts) bool { return c.isHealthy() && c.getPhase() == replication.PhaseEmpty }
-	// Before an adoption, a cluster that does not answer may be the primary.
-	lacksStandby := isEmpty(f.standby) || !f.standby.hasQuorum() && !f.needsAdoption()
+// checkCopyExists fails if the orchestrator knows the site's keyspace, the primary is empty, and the standby shows no
+// copy either.
+func (f *observedSite) checkCopyExists() *refusal {
+	isEmpty := func(c *observedCluster) bool { return c.isHealthy() && c.getPhase() == replication.PhaseEmpty }
+	// Before a reconciliation, a cluster that does not answer may be the primary.
+	lacksStandby := isEmpty(f.standby) || !f.standby.hasQuorum() && !f.needsReconciliation()
 	if cmp.Or(f.record.Keyspace, f.record.EarlierKeyspace) == 0 || !isEmpty(f.primary) || !lacksStandby {
 		return nil
 	}
-	return refuseTemporarily(fmt.Sprintf("check --data-dir of the nodes of cluster %s, or run cutover restore", f.primary.Name),
+	return refuseTemporarily(fmt.Sprintf("check --data-dir of the nodes of cluster %s, or run cutover restore",
+		f.primary.Name),
 		"cluster %s has lost the keyspace, and cluster %s shows no copy", f.primary.Name, f.standby.Name)
 }
 
 // isRecreated reports whether the source holds another keyspace than the record's, and the target is empty.
-func (f *siteFacts) isRecreated() bool {
-	return f.record.Keyspace != 0 && f.source.acceptsWritesAlone() && f.source.getLink().Keyspace != f.record.Keyspace &&
+func (f *observedSite) isRecreated() bool {
+	return f.record.Keyspace != 0 && f.source.acceptsWritesAlone() &&
+		f.source.getLink().Keyspace != f.record.Keyspace &&
 		f.target.isHealthy() && f.target.getPhase() == replication.PhaseEmpty
 }
 
 // acceptsWritesAlone reports whether the cluster acknowledges writes without the other one.
-func (c *clusterFacts) acceptsWritesAlone() bool {
+func (c *observedCluster) acceptsWritesAlone() bool {
 	return c.countNodes(func(status *replication.Status) bool {
-		return status.Serving && status.Control.IsPrimary(c.Name) && status.Control.Configuration.Mode != replication.ModeSync
+		return status.Serving && status.Control.IsPrimary(c.Name) &&
+			status.Control.Configuration.Mode != replication.ModeSync
 	}) > 0
 }
 
 // checkSingleKeyspace passes if the site has exactly one keyspace, and at most one cluster that assigns its revisions.
-func (f *siteFacts) checkSingleKeyspace() *refusal {
+func (f *observedSite) checkSingleKeyspace() *refusal {
 	source, target := f.source.getLink().Keyspace, f.target.getLink().Keyspace
 	switch {
-	case f.source.isHealthy() && f.source.getPhase() == replication.PhaseEmpty && f.target.getPhase() == replication.PhaseEmpty:
+	case f.source.isHealthy() && f.source.getPhase() == replication.PhaseEmpty &&
+		f.target.getPhase() == replication.PhaseEmpty:
 		return refusePermanently(commandInit+", if the site is new", "cluster %s holds no keyspace", f.source.Name)
 	case source != 0 && target != 0 && source != target:
-		return refusePermanently("check the plan's endpoints; only if one cluster's data is disposable, restart its nodes with empty data directories",
-			"cluster %s holds keyspace %d, but cluster %s holds keyspace %d", f.source.Name, source, f.target.Name, target)
+		return refusePermanently(
+			"check the plan's endpoints; only if one cluster's data is disposable, restart its nodes with empty "+
+				"data directories",
+			"cluster %s holds keyspace %d, but cluster %s holds keyspace %d", f.source.Name, source, f.target.Name,
+			target)
 	case f.source.acceptsWritesAlone() && f.target.acceptsWritesAlone():
-		return refuseTemporarily(commandStatus, "both clusters accept writes: %s is the primary of epoch %d, and %s of epoch %d",
+		return refuseTemporarily(commandStatus,
+			"both clusters accept writes: %s is the primary of epoch %d, and %s of epoch %d",
 			f.source.Name, f.source.getEpoch(), f.target.Name, f.target.getEpoch())
 	}
 	return nil
 }
 
 // getInstance returns the instance of the nodes that have caught up with their cluster, or 0.
-func (c *clusterFacts) getInstance() (instance replication.InstanceID) {
-	for _, status := range c.fresh {
+func (c *observedCluster) getInstance() (instance replication.InstanceID) {
+	for _, status := range c.recent {
 		if !status.Recovering {
 			instance = max(instance, status.Instance)
 		}
@@ -119,14 +134,16 @@ func (c *clusterFacts) getInstance() (instance replication.InstanceID) {
 }
 
 // checkSingleInstance fails if the cluster's endpoints lead to two clusters of one name. A command could reach either.
-func (c *clusterFacts) checkSingleInstance() *refusal {
+func (c *observedCluster) checkSingleInstance() *refusal {
 	voters := slices.DeleteFunc(slices.Clone(c.views), func(view NodeView) bool {
-		return !c.isFresh(view) || view.Status.Recovering || view.Status.Instance == 0
+		return !c.isRecent(view) || view.Status.Recovering || view.Status.Instance == 0
 	})
 	for _, view := range voters {
 		if first := voters[0]; view.Status.Instance != first.Status.Instance {
-			return refuseTemporarily("correct the plan, then cutover preflight", "%s and %s belong to two different clusters named %s, with keyspaces %d and %d",
-				first.Address, view.Address, c.Name, first.Status.Control.Link.Keyspace, view.Status.Control.Link.Keyspace)
+			return refuseTemporarily("correct the plan, then cutover preflight",
+				"%s and %s belong to two different clusters named %s, with keyspaces %d and %d",
+				first.Address, view.Address, c.Name, first.Status.Control.Link.Keyspace,
+				view.Status.Control.Link.Keyspace)
 		}
 	}
 	return nil

@@ -21,7 +21,7 @@ const (
 // maintainLink restores the standby without the operator: it seeds again,
 // verifies the new copy and reattaches the source. It moves and promotes nothing.
 func (t *tick) maintainLink() {
-	if t.needsAdoption() || t.isStandalone() || t.checkClusters() != nil {
+	if t.needsReconciliation() || t.isStandalone() || t.checkClusters() != nil {
 		return
 	}
 	if reason := t.findReseedReason(); reason != "" {
@@ -46,18 +46,20 @@ func (t *tick) maintainLink() {
 // maintainMode keeps a promoted site with a working mirror in the mode that its plan selects.
 // Every handover is to or from sync mode, so that a forced rollback can complete or undo it without loss.
 func (t *tick) maintainMode() {
-	// An unconfirmed plan detaches nothing, and an adopted epoch is no Detach, so a failure has ended sync mode.
+	// An unconfirmed plan detaches nothing, and a reconciled epoch is no Detach, so a failure has ended sync mode.
 	hasLostSync := t.record.MayLackPlan && t.record.Transition.Kind == replication.Detach
 	epoch, isAsyncPlanned := t.configuration.Epoch, t.settings.AsyncReverseMirror && !hasLostSync
 	switch {
 	case isAsyncPlanned && !t.getActiveOperation().isAtTask(taskReturnAuthority):
 		// A plan that the log has lost may have selected sync mode.
 		if !t.isDetached() && !t.record.MayLackPlan {
-			t.decideTransition(replication.Detach, epoch, t.target, replication.ModeAsync, "the plan sets async_reverse_mirror")
+			t.decideTransition(replication.Detach, epoch, t.target, replication.ModeAsync,
+				"the plan sets async_reverse_mirror")
 		}
 	case !t.isDetached() || !t.isVerified():
 	case isAsyncPlanned:
-		t.decideTransition(replication.Reattach, epoch, t.target, replication.ModeSync, "a rollback starts from sync mode")
+		t.decideTransition(replication.Reattach, epoch, t.target, replication.ModeSync,
+			"a rollback starts from sync mode")
 	case t.measureDuration(timerKey{kind: timerSourceFollows}) >= reattachDelay:
 		t.decideTransition(replication.Reattach, epoch, t.target, replication.ModeSync,
 			fmt.Sprintf("cluster %s has followed with low lag for %s", t.source.Name, reattachDelay))
@@ -80,14 +82,17 @@ func (t *tick) verifyAutomatically() {
 
 // checkReseed fails if the standby needs a seed that a gate keeps maintainLink from opening.
 // Unhealthy clusters and a quarantine are reported by their own checks.
-func (f *siteFacts) checkReseed() *refusal {
+func (f *observedSite) checkReseed() *refusal {
 	if !f.capabilities.InstallsSeeds {
 		return f.checkLinkIsIntact()
 	}
 	// A status cannot see that the standby is rewound, but a quorum of older builds proves it.
 	required := f.primary.latest.Control.FeatureVersion
-	isOutdated := f.standby.countNodes(func(status *replication.Status) bool { return status.BuildVersion < required }) >= f.standby.getQuorumSize()
-	if f.isStandalone() || f.checkClusters() != nil || f.checkQuarantine() != nil || f.findReseedReason() == "" && !isOutdated {
+	isOutdated := f.standby.countNodes(func(status *replication.Status) bool {
+		return status.BuildVersion < required
+	}) >= f.standby.getQuorumSize()
+	if f.isStandalone() || f.checkClusters() != nil || f.checkQuarantine() != nil ||
+		f.findReseedReason() == "" && !isOutdated {
 		return nil
 	}
 	failed := f.checkSeed()
@@ -98,22 +103,26 @@ func (f *siteFacts) checkReseed() *refusal {
 }
 
 // findReseedReason says why the open link can no longer lead to a current copy, or returns "".
-func (f *siteFacts) findReseedReason() string {
+func (f *observedSite) findReseedReason() string {
 	link := f.primary.getLink()
 	hasSeed := f.standby.getLink().SeedID == link.SeedID
 	isInstalled := hasSeed && f.standby.getPhase() == replication.PhaseReady
 	switch {
-	case !f.capabilities.InstallsSeeds, f.configuration.Mode != replication.ModeAsync, f.isSeedPending(), link.State == replication.LinkNone:
+	case !f.capabilities.InstallsSeeds, f.configuration.Mode != replication.ModeAsync, f.isSeedPending(),
+		link.State == replication.LinkNone:
 		return ""
 	case link.State == replication.LinkBroken:
 		return "the link is broken"
 	case link.CheckMember(f.standby.Name, f.standby.getInstance()) != nil:
-		return fmt.Sprintf("cluster %s has been replaced or emptied since seed %d was opened", f.standby.Name, link.SeedID)
-	case f.standby.getLink().SeedID > link.SeedID, hasSeed && !isInstalled && f.standby.getPhase() != replication.PhaseSeeding,
-		link.State == replication.LinkFollowing && !isInstalled:
-		return fmt.Sprintf("cluster %s is %s at seed %d, expected ready at seed %d", f.standby.Name, f.standby.getPhase(), f.standby.getLink().SeedID, link.SeedID)
+		return fmt.Sprintf("cluster %s has been replaced or emptied since seed %d was opened", f.standby.Name,
+			link.SeedID)
+	case f.standby.getLink().SeedID > link.SeedID, hasSeed && !isInstalled &&
+		f.standby.getPhase() != replication.PhaseSeeding, link.State == replication.LinkFollowing && !isInstalled:
+		return fmt.Sprintf("cluster %s is %s at seed %d, expected ready at seed %d", f.standby.Name,
+			f.standby.getPhase(), f.standby.getLink().SeedID, link.SeedID)
 	case f.standby.isRewound:
-		return fmt.Sprintf("cluster %s is at sequence %d, but had acknowledged %d", f.standby.Name, f.standby.latest.Position.Sequence, f.primary.latest.Acknowledged.Sequence)
+		return fmt.Sprintf("cluster %s is at sequence %d, but had acknowledged %d", f.standby.Name,
+			f.standby.latest.Position.Sequence, f.primary.latest.Acknowledged.Sequence)
 	case isInstalled:
 		return ""
 	}
@@ -130,7 +139,8 @@ func (f *siteFacts) findReseedReason() string {
 func (t *tick) decideSeed(reason string) {
 	t.next.Seed = max(t.record.Seed, t.source.getLink().SeedID, t.target.getLink().SeedID) + 1
 	if len(t.primary.latest.Control.Lineage) > 0 {
-		// The primary has jumped, so it and the log may both have forgotten a seed whose messages are still on their way.
+		// The primary has bumped its revision, so it and the log may both have forgotten a seed whose messages are
+		// still on their way.
 		t.next.Seed = max(t.next.Seed, replication.SeedID(t.now.UnixMilli()))
 	}
 	t.next.SeedEpoch = t.configuration.Epoch
@@ -139,7 +149,7 @@ func (t *tick) decideSeed(reason string) {
 }
 
 // findSeedReason says why the operator's seed step must open a new seed, or returns "".
-func (f *siteFacts) findSeedReason() string {
+func (f *observedSite) findSeedReason() string {
 	link := f.primary.getLink()
 	hasPlannedRelays := !slices.ContainsFunc(f.listMembers(), func(member replication.Member) bool {
 		return !slices.Equal(member.Relays, link.GetMember(member.Name).Relays)
@@ -179,7 +189,8 @@ func (t *tick) runSeed() {
 	failed := t.checkMirror()
 	switch {
 	case failed == nil:
-		t.finishTask("cluster %s follows seed %d with %d keys", t.standby.Name, t.primary.getLink().SeedID, t.standby.latest.KeyCount)
+		t.finishTask("cluster %s follows seed %d with %d keys", t.standby.Name, t.primary.getLink().SeedID,
+			t.standby.latest.KeyCount)
 	case t.checkClusters() == nil && t.checkQuarantine() != nil:
 		t.blockTask(t.checkQuarantine())
 	case t.next.Operation.TaskStarted:

@@ -6,11 +6,11 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// The orchestrator continues a history by itself only if that loses no released change. The functions here
+// The orchestrator continues a history by itself only if that loses no visible change. The functions here
 // say why a copy may lack one. Writes then wait for a better copy, or for the operator's override.
 
 // describeMissedWatermark returns "" unless status, which cluster gave, ends before the watermark.
-func (f *siteFacts) describeMissedWatermark(cluster *clusterFacts, status *replication.Status) string {
+func (f *observedSite) describeMissedWatermark(cluster *observedCluster, status *replication.Status) string {
 	if !f.lacksWatermark(status) {
 		return ""
 	}
@@ -24,7 +24,7 @@ func (f *siteFacts) describeMissedWatermark(cluster *clusterFacts, status *repli
 
 // describePrimaryLoss says why an async or standalone primary must not continue, or returns "". No takeover by
 // its standby is lossless either, because an async standby may lack the primary's last changes.
-func (f *siteFacts) describePrimaryLoss(primary, standby *replication.Status) string {
+func (f *observedSite) describePrimaryLoss(primary, standby *replication.Status) string {
 	control := &primary.Control
 	missed := f.describeMissedWatermark(f.primary, primary)
 	isExpected := f.isExpectedPrimary(f.primary, primary)
@@ -35,7 +35,7 @@ func (f *siteFacts) describePrimaryLoss(primary, standby *replication.Status) st
 		return missed
 	case f.isPending(replication.Takeover) && control.LaterEpoch < f.configuration.Epoch:
 		return ""
-	case (control.IsUnproven() || !isExpected) && f.standby.isHealthy() && f.isStandbyAhead(primary, standby):
+	case (control.IsUnverified() || !isExpected) && f.standby.isHealthy() && f.isStandbyAhead(primary, standby):
 		return fmt.Sprintf("cluster %s is back at revision %d, and cluster %s holds its history up to revision %d",
 			f.primary.Name, primary.GetCopy().History.Position.Revision,
 			f.standby.Name, standby.GetCopy().History.Position.Revision)
@@ -48,12 +48,12 @@ func (f *siteFacts) describePrimaryLoss(primary, standby *replication.Status) st
 
 // hasOtherKeyspace reports whether an idle site's source was initialized again, so that it continues no recorded
 // history.
-func (f *siteFacts) hasOtherKeyspace() bool {
+func (f *observedSite) hasOtherKeyspace() bool {
 	return f.record.Keyspace != 0 && f.record.Keyspace != f.getKeyspace()
 }
 
-// describeSyncLoss says why chosen, the better copy after sync mode, may lack a released change, or returns "".
-func (f *siteFacts) describeSyncLoss(chosen *clusterFacts, source, target *replication.Status) string {
+// describeSyncLoss says why chosen, the better copy after sync mode, may lack a visible change, or returns "".
+func (f *observedSite) describeSyncLoss(chosen *observedCluster, source, target *replication.Status) string {
 	status, otherStatus, other := source, target, f.getOtherCluster(chosen)
 	if chosen == f.target {
 		status, otherStatus = target, source
@@ -83,10 +83,10 @@ func (f *siteFacts) describeSyncLoss(chosen *clusterFacts, source, target *repli
 		other.Name, describePhase(otherStatus), otherStatus.Control.Configuration.Epoch, chosen.Name)
 }
 
-// checkHistory fails while writes wait because the best copy that answers may lack a released change.
-func (f *siteFacts) checkHistory() *refusal {
+// checkHistory fails while writes wait because the best copy that answers may lack a visible change.
+func (f *observedSite) checkHistory() *refusal {
 	source, target := f.source.latest, f.target.latest
-	if f.needsAdoption() || f.awaitsComparison(f.source, source, target) {
+	if f.needsReconciliation() || f.awaitsComparison(f.source, source, target) {
 		return nil
 	}
 	best, reason := f.compareCopies(source, target), ""
@@ -108,8 +108,8 @@ func (f *siteFacts) checkHistory() *refusal {
 	}
 	other := f.getOtherCluster(best)
 	if !other.isHealthy() && !f.isStandalone() {
-		return refuseTemporarily(fmt.Sprintf("bring back cluster %s; or %s", other.Name, f.describeOverride(best)), "%s",
-			reason)
+		return refuseTemporarily(fmt.Sprintf("bring back cluster %s; or %s", other.Name, f.describeOverride(best)),
+			"%s", reason)
 	}
 	return refuseTemporarily("start the nodes on their latest disks; or "+f.describeOverride(best), "%s", reason)
 }

@@ -32,12 +32,13 @@ func TestLossOfTheLastCopyRaisesAnAlert(t *testing.T) {
 	for _, steps := range [][]string{nil, {"seed"}, {"run"}, {"run --retire"}} {
 		s := newSimulation(t, 1)
 		s.runSteps(steps...)
-		if s.source.down = s.describeSite().IsRetired; !s.source.down {
+		s.source.down = s.describeSite().IsRetired
+		if !s.source.down {
 			s.source.eraseDisks()
 		}
 		s.target.eraseDisks()
 		s.runFor(3 * time.Second)
-		if status, expected := s.describeSite(), steps != nil; hasAlert(status, AlertUnproven) != expected {
+		if status, expected := s.describeSite(), steps != nil; hasAlert(status, AlertUnverified) != expected {
 			t.Errorf("after %q the alerts are %+v; expected unproven: %t", steps, status.Alerts, expected)
 		}
 	}
@@ -57,7 +58,8 @@ func TestStatusOfARecreatedSiteIgnoresItsEarlierName(t *testing.T) {
 	renamed.Name = "recreated"
 	status := DescribeSite(renamed, s.plan.Settings, s.views, s.getOrchestratorView())
 	if status.Primary != s.source.Name || status.WritesBlocked != "" || !hasAlert(status, AlertPlanDiffers) {
-		t.Errorf("primary is %q, blocked by %q, with alerts %+v; expected a working source and plan_differs", status.Primary, status.WritesBlocked, status.Alerts)
+		t.Errorf("primary is %q, blocked by %q, with alerts %+v; expected a working source and plan_differs",
+			status.Primary, status.WritesBlocked, status.Alerts)
 	}
 }
 

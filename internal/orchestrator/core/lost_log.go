@@ -2,7 +2,7 @@ package core
 
 import "github.com/zorvanne/cutover/internal/replication"
 
-// pauseAfterLostLog completes an adoption by a log that was copied, or that is new although the site is migrating.
+// pauseAfterLostLog completes a reconciliation by a log that was copied, or that is new although the site is migrating.
 // It may lack a pause, a plan or a stopping step that no cluster could store, so only a resume continues the site.
 func (t *tick) pauseAfterLostLog() {
 	isEmptied := t.record.Transition.To.Epoch == 0 && t.record.EarlierEpoch == 0 &&
@@ -13,7 +13,8 @@ func (t *tick) pauseAfterLostLog() {
 	}
 	for _, group := range t.site.ListGroups() {
 		// The rest of an unfinished move would measure a baseline that includes the clients already admitted.
-		if baseline, _ := t.record.findPendingBake(group); baseline == nil && t.getRoute(group).MovingTo == t.target.Name {
+		if baseline, _ := t.record.findPendingBake(group); baseline == nil &&
+			t.getRoute(group).MovingTo == t.target.Name {
 			t.next.LacksBaseline = true
 		}
 	}
@@ -23,7 +24,7 @@ func (t *tick) pauseAfterLostLog() {
 	const reason = "the orchestrator's log was restored from a copy or emptied, so the site is paused"
 	t.decision.Pauses = true
 	t.next.MayLackPlan = t.next.MayLackPlan || !t.record.isPlanConfirmed()
-	if t.decision.Kind == DecisionAdopt {
+	if t.decision.Kind == DecisionReconcile {
 		t.next.LastRecovery = reason
 	}
 	if operation := t.record.Operation; operation != nil && operation.Step.isForward() && operation.Failure == "" &&
@@ -34,9 +35,11 @@ func (t *tick) pauseAfterLostLog() {
 
 // checkBaselineIsKnown fails if a run would retire the source on the evidence of a bake without its original baseline.
 func (t *tick) checkBaselineIsKnown(task Task) *refusal {
-	if task.Kind != taskRetire || t.record.Operation.Step.Action != ActionRun || !t.record.LacksBaseline || t.isRetired() {
+	if task.Kind != taskRetire || t.record.Operation.Step.Action != ActionRun || !t.record.LacksBaseline ||
+		t.isRetired() {
 		return nil
 	}
-	return refusePermanently("compare the rates of failed requests and lease expiries with those before the migration, then cutover retire",
+	return refusePermanently(
+		"compare the rates of failed requests and lease expiries with those before the migration, then cutover retire",
 		"the gates' baseline was measured after a move or the promote, so it may include their effect")
 }

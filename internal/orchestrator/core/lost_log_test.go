@@ -17,10 +17,13 @@ func TestLostLogPausesTheSite(t *testing.T) {
 		loseLog  func(s *simulation, backup State)
 		isPaused bool
 	}{
-		"copied":             {(*simulation).restoreCopiedLog, true},
-		"emptied":            {func(s *simulation, _ State) { s.eraseLog() }, true},
-		"copied and resumed": {func(s *simulation, backup State) { s.restoreCopiedLog(backup); s.runSteps("resume") }, false},
-		"restarted":          {func(s *simulation, backup State) { s.restoreLog(backup) }, false},
+		"copied":  {(*simulation).restoreCopiedLog, true},
+		"emptied": {func(s *simulation, _ State) { s.eraseLog() }, true},
+		"copied and resumed": {func(s *simulation, backup State) {
+			s.restoreCopiedLog(backup)
+			s.runSteps("resume")
+		}, false},
+		"restarted": {func(s *simulation, backup State) { s.restoreLog(backup) }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSimulation(t, 1)
@@ -62,7 +65,9 @@ func TestCopiedLogDoesNotKeepTheSiteAsyncByAnOldPlan(t *testing.T) {
 func TestRunDoesNotRetireWithoutItsBaseline(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.startStrictRun("run")
-	s.runUntil("the promote bakes", func() bool { return s.getRecord().HasPendingBake && s.getRecord().Operation.isAtTask(taskBake) })
+	s.runUntil("the promote bakes", func() bool {
+		return s.getRecord().HasPendingBake && s.getRecord().Operation.isAtTask(taskBake)
+	})
 	expireLeasesUntil := func(description string, condition func() bool) {
 		s.runUntil(description, func() bool {
 			s.source.expiredLeaseCount++
@@ -74,7 +79,9 @@ func TestRunDoesNotRetireWithoutItsBaseline(t *testing.T) {
 	expireLeasesUntil("the gate has failed", func() bool { return s.now.Sub(start) > time.Minute })
 	s.eraseLog()
 	s.runSteps("resume", "verify")
-	expireLeasesUntil("the expiries are part of a new baseline", func() bool { return s.now.Sub(start) > 2*time.Minute })
+	expireLeasesUntil("the expiries are part of a new baseline", func() bool {
+		return s.now.Sub(start) > 2*time.Minute
+	})
 	s.plan.Gates.MaxLeaseExpiryRate = new(10.0)
 	for range 2 {
 		id := s.submitStep("run --retire")

@@ -92,8 +92,8 @@ type Machine struct {
 	topologySenders [2]sender
 	// sharedStallAt is when the disks of both clusters were last seen stalled.
 	sharedStallAt time.Time
-	// ballot is that of the adoption in progress.
-	ballot replication.Ballot
+	// generation is that of the reconciliation in progress.
+	generation replication.Generation
 	// observed is the latest watermark, which the log may still lack.
 	observed            Watermark
 	watermarkProposedAt time.Time
@@ -119,7 +119,7 @@ func NewMachine(site string, term Term) *Machine {
 // tick holds the variables of one call of Tick.
 type tick struct {
 	*Machine
-	*siteFacts
+	*observedSite
 	now time.Time
 	// medianTime is the median of the replicas' clocks.
 	medianTime time.Time
@@ -151,7 +151,8 @@ func (m *Machine) Tick(input Input) Output {
 	}
 	t := m.beginTick(input)
 	stages := []func(){
-		t.adoptClusters, t.resumeRecovery, t.confirmTransition, t.recoverWrites, t.sendDecided, t.maintainSnapshotLink,
+		t.reconcileLogWithClusters, t.resumeRecovery, t.confirmTransition, t.recoverWrites, t.sendDecided,
+		t.maintainSnapshotLink,
 		t.maintainLink, t.advanceOperation, t.undoPreparation,
 	}
 	if t.capabilities.TracksHistory {
@@ -160,12 +161,14 @@ func (m *Machine) Tick(input Input) Output {
 		t.sendLastStep()
 		t.sendTopology()
 		stages = []func(){
-			t.adoptClusters, t.adoptLateStep, t.confirmTransition, t.reconcileClusters, t.compareDisks, t.recoverWrites,
+			t.reconcileLogWithClusters, t.reconcileLateStep, t.confirmTransition, t.reconcileClusters, t.compareDisks,
+			t.recoverWrites,
 			t.sendDecided, t.quarantineFork, t.maintainLink, t.advanceOperation,
 		}
 	}
 	for _, stage := range stages {
-		if stage(); t.hasDecided() {
+		stage()
+		if t.hasDecided() {
 			break
 		}
 	}
@@ -178,9 +181,9 @@ func (m *Machine) Tick(input Input) Output {
 func (m *Machine) beginTick(input Input) *tick {
 	durable := input.State.Sites[m.siteName]
 	t := &tick{
-		Machine:   m,
-		siteFacts: newSiteFacts(durable.Site, durable.Settings, durable.Record, input.Observation),
-		now:       input.Now, elapsed: input.Now.Sub(m.lastTick), medianTime: input.Now.Add(input.ClockOffset),
+		Machine:      m,
+		observedSite: newObservedSite(durable.Site, durable.Settings, durable.Record, input.Observation),
+		now:          input.Now, elapsed: input.Now.Sub(m.lastTick), medianTime: input.Now.Add(input.ClockOffset),
 		state: input.State, durable: durable, next: durable.Record,
 	}
 	if t.elapsed > maxTickGap {
@@ -194,7 +197,10 @@ func (m *Machine) beginTick(input Input) *tick {
 		t.output.Progress, _ = durable.FindProgress(operation.ID)
 	}
 	for _, result := range input.Results {
-		for _, sender := range []*sender{&m.transitionSender, &m.linkSender, &m.routeSender, &m.preparationSender, &m.restartSenders[RoleSource], &m.restartSenders[RoleTarget]} {
+		for _, sender := range []*sender{
+			&m.transitionSender, &m.linkSender, &m.routeSender, &m.preparationSender, &m.restartSenders[RoleSource],
+			&m.restartSenders[RoleTarget],
+		} {
 			sender.receiveResult(result, t.now)
 		}
 		for role := range m.probes {
@@ -212,12 +218,13 @@ func (m *Machine) beginTick(input Input) *tick {
 			m.verification.receiveResult(result)
 		}
 	}
-	m.rates.addSample(t.now, t.siteFacts)
+	m.rates.addSample(t.now, t.observedSite)
 	sourceElecting, targetElecting := t.isElecting(t.source), t.isElecting(t.target)
 	t.electing = sourceElecting || targetElecting
 	t.source.isRewound, t.target.isRewound = t.detectRewind(t.source), t.detectRewind(t.target)
 	if t.capabilities.ServesClients {
-		t.source.uncountedNodes, t.target.uncountedNodes = t.detectUncountedNodes(t.source), t.detectUncountedNodes(t.target)
+		t.source.uncountedNodes, t.target.uncountedNodes = t.detectUncountedNodes(t.source),
+			t.detectUncountedNodes(t.target)
 	}
 	return t
 }
@@ -237,6 +244,7 @@ func (t *tick) proposeDecision() {
 		return
 	}
 	t.proposal = proposal{version: t.durable.Version, kind: t.decision.Kind, time: t.now}
-	t.decision.Term, t.decision.Site, t.decision.Version, t.decision.Record = t.term, t.durable.Site.Name, t.durable.Version, t.next
+	t.decision.Term, t.decision.Site, t.decision.Version, t.decision.Record = t.term, t.durable.Site.Name,
+		t.durable.Version, t.next
 	t.output.Decision = &t.decision
 }

@@ -15,16 +15,18 @@ type ReplicaWait struct {
 }
 
 // checkMembersAnswer fails while a restarted node or replica waits for a member that does not answer.
-func (f *statusFacts) checkMembersAnswer() *refusal {
+func (f *observedStatus) checkMembersAnswer() *refusal {
 	refuse := func(group, flag string, missing []string) *refusal {
 		names := slices.Compact(slices.Sorted(slices.Values(missing)))
 		return refuseTemporarily(
-			fmt.Sprintf("start the member; only if its disk is lost: cutover member declare-destroyed %s %s", strings.Join(names, " "), flag),
-			"%s has restarted and waits for %s, which may hold the only copy of a write", group, strings.Join(names, " and "))
+			fmt.Sprintf("start the member; only if its disk is lost: cutover member declare-destroyed %s %s",
+				strings.Join(names, " "), flag),
+			"%s has restarted and waits for %s, which may hold the only copy of a write", group,
+			strings.Join(names, " and "))
 	}
-	for _, cluster := range []*clusterFacts{f.primary, f.standby} {
+	for _, cluster := range []*observedCluster{f.primary, f.standby} {
 		var missing []string
-		for _, status := range cluster.fresh {
+		for _, status := range cluster.recent {
 			missing = append(missing, status.MissingMembers...)
 		}
 		if len(missing) > 0 {
@@ -38,16 +40,19 @@ func (f *statusFacts) checkMembersAnswer() *refusal {
 }
 
 // checkDisksAreOriginals fails while a group cannot start from the data directories that it has.
-func (f *statusFacts) checkDisksAreOriginals() *refusal {
-	for _, cluster := range []*clusterFacts{f.primary, f.standby} {
+func (f *observedStatus) checkDisksAreOriginals() *refusal {
+	for _, cluster := range []*observedCluster{f.primary, f.standby} {
 		if cluster.countNodes(func(status *replication.Status) bool { return status.NeedsRestore }) > 0 {
 			return refuseTemporarily(
-				"bring back the original directories; or stop the nodes, and accept the loss: cutover restore --from-data-dir DIR",
-				"most data directories of cluster %s are copies, empty or corrupt, so acknowledged writes may be missing", cluster.Name)
+				"bring back the original directories; or stop the nodes, and accept the loss: cutover restore "+
+					"--from-data-dir DIR",
+				"most data directories of cluster %s are copies, empty or corrupt, so acknowledged writes may be "+
+					"missing", cluster.Name)
 		}
 	}
 	if f.orchestrator.ReplicaWait.NeedsRestore {
-		return refuseTemporarily("stop every replica, and copy the most current directory over the others, or empty them all",
+		return refuseTemporarily(
+			"stop every replica, and copy the most current directory over the others, or empty them all",
 			"most data directories of the orchestrator are empty or corrupt")
 	}
 	return nil

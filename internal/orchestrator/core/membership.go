@@ -8,13 +8,13 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-func (f *siteFacts) checkMemberships() *refusal {
+func (f *observedSite) checkMemberships() *refusal {
 	return cmp.Or(f.source.checkMembership(), f.target.checkMembership())
 }
 
 // checkMembership fails unless the plan lists exactly the voters of a cluster whose members have changed.
 // Every quorum of a migration is counted among the plan's endpoints.
-func (c *clusterFacts) checkMembership() *refusal {
+func (c *observedCluster) checkMembership() *refusal {
 	membership := c.latest.Membership
 	// Until it has caught up with a leader, a restarted node may report a membership from before the end of a change.
 	isCurrent := func(status *replication.Status) bool { return status.Leader != "" && !status.Recovering }
@@ -26,12 +26,13 @@ func (c *clusterFacts) checkMembership() *refusal {
 			"cluster %s has not finished adding or removing %s", c.Name, strings.Join(names, " and "))
 	}
 	voters := membership.ListNames(replication.NodeVoter)
-	// A silent endpoint may be that of a voter whose address no topology has had.
+	// An unresponsive endpoint may be that of a voter whose address no topology has had.
 	isUnplanned := func(node replication.Server) bool { return !slices.Contains(c.Endpoints, node.Address) }
 	isNoVoter := func(status *replication.Status) bool { return !slices.Contains(voters, status.Node) }
-	if len(c.Endpoints) != len(voters) || slices.ContainsFunc(c.fresh, isNoVoter) ||
+	if len(c.Endpoints) != len(voters) || slices.ContainsFunc(c.recent, isNoVoter) ||
 		slices.ContainsFunc(c.describeTopology(&c.latest.Control.Topology).Nodes, isUnplanned) {
-		return refusePermanently("put the addresses of cutover member list in the plan, run cutover resume, and restart the bridges",
+		return refusePermanently(
+			"put the addresses of cutover member list in the plan, run cutover resume, and restart the bridges",
 			"cluster %s has the voters %s, but the plan's endpoints %s are not exactly theirs",
 			c.Name, strings.Join(voters, ", "), strings.Join(c.Endpoints, ", "))
 	}

@@ -30,7 +30,7 @@ const (
 
 // runMove moves group to destination: gate, admit, fence, then wait for the last client.
 // The route is the only record of how far the move is, so any leader can continue it.
-func (t *tick) runMove(group string, destination *clusterFacts) {
+func (t *tick) runMove(group string, destination *observedCluster) {
 	origin := t.getOtherCluster(destination)
 	isForward := destination == t.target
 	if t.isRetired() && !isForward {
@@ -39,7 +39,8 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 	}
 	failed := t.checkPrimary()
 	// A group that the step has listed or begun to move back may since have lost its clients or left the plan.
-	if operation := t.record.Operation; isForward || operation.Step.Group == group && group != kv.AllGroups && !operation.HasEffect {
+	if operation := t.record.Operation; isForward || operation.Step.Group == group && group != kv.AllGroups &&
+		!operation.HasEffect {
 		failed = cmp.Or(failed, t.checkGroup(group))
 	}
 	if failed != nil {
@@ -78,7 +79,7 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 	if t.task.clientCount == 0 {
 		t.task.clientCount = remaining + destination.sumClients(group).ActiveCount
 		if isForward {
-			t.task.clientCount += countEtcdConnections(origin.fresh, group)
+			t.task.clientCount += countEtcdConnections(origin.recent, group)
 		}
 	}
 	t.reportActivity("moving group %q to cluster %s", group, destination.Name)
@@ -102,20 +103,25 @@ func (t *tick) runMove(group string, destination *clusterFacts) {
 	}
 }
 
-// raiseRoute reports whether a client of group holds an epoch that outranks the route, and then raises the route above it.
+// raiseRoute reports whether a client of group holds an epoch that outranks the route, and then raises the route above
+// it.
 func (t *tick) raiseRoute(group string) bool {
-	route, reported := t.getRoute(group), max(t.source.sumClients(group).ReportedEpoch, t.target.sumClients(group).ReportedEpoch)
+	route, reported := t.getRoute(group),
+		max(t.source.sumClients(group).ReportedEpoch, t.target.sumClients(group).ReportedEpoch)
 	if !route.IsOutrankedBy(reported) {
 		return false
 	}
-	t.reportActivity("raising the epoch of group %q from %d above %d, which its clients hold", group, route.Epoch, reported)
-	update := replication.RouteUpdate{Group: group, ClusterEpoch: t.configuration.Epoch, GroupEpoch: route.Epoch, ReportedEpoch: reported}
+	t.reportActivity("raising the epoch of group %q from %d above %d, which its clients hold", group, route.Epoch,
+		reported)
+	update := replication.RouteUpdate{
+		Group: group, ClusterEpoch: t.configuration.Epoch, GroupEpoch: route.Epoch, ReportedEpoch: reported,
+	}
 	subject := xxh3.HashString(fmt.Sprint(group, route.Epoch, "raise"))
 	t.executeCommand(&t.routeSender, subject, repeatInterval, t.primary, replication.Command{Route: &update})
 	return true
 }
 
-func (t *tick) completeMove(group string, destination *clusterFacts) {
+func (t *tick) completeMove(group string, destination *observedCluster) {
 	origin := t.getOtherCluster(destination)
 	uncounted := origin.describeUncountedNodes()
 	if failed := t.checkClientCounts(origin); failed != nil && destination == t.target {
@@ -124,9 +130,11 @@ func (t *tick) completeMove(group string, destination *clusterFacts) {
 	} else if failed != nil {
 		uncounted = failed.reason
 	}
-	// An update of an earlier step may change the route until the primary has seen this one. It need not see a later pause or resume.
+	// An update of an earlier step may change the route until the primary has seen this one. It need not see a later
+	// pause or resume.
 	if !t.isPreview && t.lacksStep(t.primary, t.durable.getBaseSerial()) {
-		t.blockTask(refuseTemporarily(commandStatus, "cluster %s has not confirmed this step%s", t.primary.Name, t.stepSenders[t.primary.role].describeError()))
+		t.blockTask(refuseTemporarily(commandStatus, "cluster %s has not confirmed this step%s", t.primary.Name,
+			t.stepSenders[t.primary.role].describeError()))
 		return
 	}
 	// A forward step takes no serial, so this leader's own updates are awaited too.
@@ -169,16 +177,20 @@ func (t *tick) deferDrain() {
 	t.finishTask("")
 }
 
-func (t *tick) waitForDrain(group string, origin *clusterFacts) {
+func (t *tick) waitForDrain(group string, origin *observedCluster) {
 	remaining := origin.sumClients(group).ActiveCount
-	t.reportActivity("group %q is fenced; waiting for %d responsive clients to leave cluster %s", group, remaining, origin.Name)
+	t.reportActivity("group %q is fenced; waiting for %d responsive clients to leave cluster %s", group, remaining,
+		origin.Name)
 	if t.measureDuration(t.getTaskTimer(timerDrain)) >= drainTimeout {
-		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%d responsive clients of group %q are still on cluster %s %s after the fence, expected none; check that they can reach cluster %s; next: %s",
-			remaining, group, origin.Name, drainTimeout, t.getOtherCluster(origin).Name, "cutover clients --problems"))
+		t.endOperation(OutcomeInterrupted,
+			fmt.Sprintf("%d responsive clients of group %q are still on cluster %s %s after the fence, expected "+
+				"none; check that they can reach cluster %s; next: %s",
+				remaining, group, origin.Name, drainTimeout, t.getOtherCluster(origin).Name,
+				"cutover clients --problems"))
 	}
 }
 
-func (t *tick) advanceRoute(group string, origin, destination *clusterFacts) {
+func (t *tick) advanceRoute(group string, origin, destination *observedCluster) {
 	route := t.getRoute(group)
 	update := replication.RouteUpdate{
 		Group: group, ClusterEpoch: t.configuration.Epoch, GroupEpoch: route.Epoch,
@@ -205,14 +217,15 @@ func (t *tick) advanceRoute(group string, origin, destination *clusterFacts) {
 }
 
 // hasDrained reports whether no node of origin has, or would still accept, an active client of the group.
-func hasDrained(origin *clusterFacts, route replication.Route) bool {
-	return !slices.ContainsFunc(origin.fresh, func(status *replication.Status) bool {
-		return findClients(status, route.Group).ActiveCount > 0 || status.Serving && status.Control.Routes.Get(route.Group) != route
+func hasDrained(origin *observedCluster, route replication.Route) bool {
+	return !slices.ContainsFunc(origin.recent, func(status *replication.Status) bool {
+		return findClients(status, route.Group).ActiveCount > 0 ||
+			status.Serving && status.Control.Routes.Get(route.Group) != route
 	})
 }
 
 // computeAdmission advances the share of admitted clients by the time since the previous tick.
-func (t *tick) computeAdmission(route replication.Route, origin *clusterFacts) uint32 {
+func (t *tick) computeAdmission(route replication.Route, origin *observedCluster) uint32 {
 	pace := t.settings.Pace
 	if pace.Unpaced || t.task.clientCount == 0 {
 		return replication.FullAdmission
@@ -224,13 +237,15 @@ func (t *tick) computeAdmission(route replication.Route, origin *clusterFacts) u
 	backlog := origin.sumClients(route.Group).MisplacedCount
 	// A move back is foreground: it gives load back, and a rollback waits for it.
 	if origin == t.source {
-		reading := replication.GetHeadroom(t.source.fresh)
-		if other := replication.GetHeadroom(t.target.fresh); other.GetMoveShare() < reading.GetMoveShare() {
+		reading := replication.GetHeadroom(t.source.recent)
+		if other := replication.GetHeadroom(t.target.recent); other.GetMoveShare() < reading.GetMoveShare() {
 			reading = other
 		}
 		if share := reading.GetMoveShare(); share < 1 {
-			clientsPerSecond = share.GetMoveRate(clientsPerSecond, max(t.task.clientCount, t.source.countActiveClients()+t.target.countActiveClients()))
-			t.output.Progress.Message += fmt.Sprintf("; slowed to %.0f clients/s because the mean write latency is %s", clientsPerSecond, roundDuration(reading.Latency))
+			clientsPerSecond = share.GetMoveRate(clientsPerSecond,
+				max(t.task.clientCount, t.source.countActiveClients()+t.target.countActiveClients()))
+			t.output.Progress.Message += fmt.Sprintf("; slowed to %.0f clients/s because the mean write latency is %s",
+				clientsPerSecond, roundDuration(reading.Latency))
 		}
 	}
 	if float64(backlog) > float64(*pace.ClientsPerSecond)*maxAdmissionBacklog.Seconds() {
@@ -242,7 +257,8 @@ func (t *tick) computeAdmission(route replication.Route, origin *clusterFacts) u
 	if t.task.admitted == 0 {
 		elapsed, t.task.admitted = admissionInterval, float64(route.Admitted)
 	}
-	t.task.admitted = min(t.task.admitted+sharePerSecond*elapsed.Seconds(), float64(route.Admitted)+1+sharePerSecond*maxAdmissionLead.Seconds())
+	t.task.admitted = min(t.task.admitted+sharePerSecond*elapsed.Seconds(),
+		float64(route.Admitted)+1+sharePerSecond*maxAdmissionLead.Seconds())
 	return uint32(min(math.Ceil(t.task.admitted), replication.FullAdmission))
 }
 
@@ -259,6 +275,7 @@ func (t *tick) insertUnplannedGroups() {
 		}
 	}
 	t.next.LacksBaseline = false // The source is the primary again, and has every planned group.
-	operation.Tasks = slices.Concat(operation.Tasks[:operation.TaskIndex+1], tasks, operation.Tasks[operation.TaskIndex+1:])
+	operation.Tasks = slices.Concat(operation.Tasks[:operation.TaskIndex+1], tasks,
+		operation.Tasks[operation.TaskIndex+1:])
 	t.finishTask("")
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// maxStatusAge is the age up to which a node's status counts as fresh.
+// maxStatusAge is the age up to which a node's status counts as recent.
 const maxStatusAge = 500 * time.Millisecond
 
 // Role tells the two clusters of a site apart.
@@ -43,57 +43,60 @@ type NodeView struct {
 // Observation holds a view of every node, by Role and in the plan's order.
 type Observation [3][]NodeView
 
-// clusterFacts summarizes the views of one cluster.
-type clusterFacts struct {
+// observedCluster summarizes the views of one cluster.
+type observedCluster struct {
 	plan.Cluster
 	role  Role
 	views []NodeView
-	// fresh holds the recent statuses of the nodes that match the plan's name and version.
-	fresh []*replication.Status
+	// recent holds the recent statuses of the nodes that match the plan's name and version.
+	recent []*replication.Status
 	// term is the highest Raft term in listCurrentStatuses.
 	term uint64
 	// leaderName names the leader of term. It is empty during an election.
 	leaderName string
 	// leader is nil during an election, and if only followers report the leader.
 	leader *replication.Status
-	// latest is the most advanced of listCurrentStatuses, or a zero Status. It is committed state, but may not be the newest.
+	// latest is the most advanced of listCurrentStatuses, or a zero Status. It is committed state, but may not be the
+	// newest.
 	latest *replication.Status
 	// isRewound is true if the cluster lacks changes that it once acknowledged. Only a tick sets it.
 	isRewound bool
-	// uncountedNodes may have clients that no status in fresh shows. Only a tick sets it.
+	// uncountedNodes may have clients that no status in recent shows. Only a tick sets it.
 	uncountedNodes []uncountedNode
 }
 
-func summarizeCluster(cluster plan.Cluster, role Role, views []NodeView) *clusterFacts {
-	facts := &clusterFacts{Cluster: cluster, role: role, views: views, latest: &replication.Status{}}
+func summarizeCluster(cluster plan.Cluster, role Role, views []NodeView) *observedCluster {
+	observed := &observedCluster{Cluster: cluster, role: role, views: views, latest: &replication.Status{}}
 	for _, view := range views {
-		if facts.isFresh(view) {
-			facts.fresh = append(facts.fresh, view.Status)
+		if observed.isRecent(view) {
+			observed.recent = append(observed.recent, view.Status)
 		}
 	}
-	current := facts.listCurrentStatuses()
+	current := observed.listCurrentStatuses()
 	for _, status := range current {
-		facts.term = max(facts.term, status.Term)
+		observed.term = max(observed.term, status.Term)
 	}
 	for index, status := range current {
-		if status.IsLeader && status.Term == facts.term {
-			facts.leader, facts.leaderName = status, status.Node
+		if status.IsLeader && status.Term == observed.term {
+			observed.leader, observed.leaderName = status, status.Node
 		}
-		order := status.CompareProgress(facts.latest)
-		if index == 0 || order > 0 || order == 0 && status == facts.leader {
-			facts.latest = status
+		order := status.CompareProgress(observed.latest)
+		if index == 0 || order > 0 || order == 0 && status == observed.leader {
+			observed.latest = status
 		}
 	}
-	if facts.leader == nil {
-		facts.leaderName = facts.findUnobservedLeader()
+	if observed.leader == nil {
+		observed.leaderName = observed.findUnobservedLeader()
 	}
-	return facts
+	return observed
 }
 
-// listCurrentStatuses returns c.fresh, without the nodes that know no leader if a quorum agrees on one.
+// listCurrentStatuses returns c.recent, without the nodes that know no leader if a quorum agrees on one.
 // That quorum may have been restored from a backup, and such a node then reports an abandoned history.
-func (c *clusterFacts) listCurrentStatuses() []*replication.Status {
-	withLeader := slices.DeleteFunc(slices.Clone(c.fresh), func(status *replication.Status) bool { return status.Leader == "" })
+func (c *observedCluster) listCurrentStatuses() []*replication.Status {
+	withLeader := slices.DeleteFunc(slices.Clone(c.recent), func(status *replication.Status) bool {
+		return status.Leader == ""
+	})
 	for _, first := range withLeader {
 		agreeingCount := c.countNodes(func(status *replication.Status) bool {
 			return !status.Recovering && status.Term == first.Term && status.Leader == first.Leader
@@ -102,15 +105,16 @@ func (c *clusterFacts) listCurrentStatuses() []*replication.Status {
 			return withLeader
 		}
 	}
-	return c.fresh
+	return c.recent
 }
 
-// findUnobservedLeader returns the name of a node without a fresh status that forms
+// findUnobservedLeader returns the name of a node without a recent status that forms
 // a quorum with the voters that follow it in c.term and are connected to it, or "".
-func (c *clusterFacts) findUnobservedLeader() string {
+func (c *observedCluster) findUnobservedLeader() string {
 	for _, name := range c.listUnobservedPeers() {
 		followerCount := c.countNodes(func(status *replication.Status) bool {
-			return !status.Recovering && status.Term == c.term && status.Leader == name && slices.Contains(status.ConnectedPeers, name)
+			return !status.Recovering && status.Term == c.term && status.Leader == name &&
+				slices.Contains(status.ConnectedPeers, name)
 		})
 		if followerCount+1 >= c.getQuorumSize() {
 			return name
@@ -119,7 +123,7 @@ func (c *clusterFacts) findUnobservedLeader() string {
 	return ""
 }
 
-func (c *clusterFacts) isFresh(view NodeView) bool {
+func (c *observedCluster) isRecent(view NodeView) bool {
 	return view.Status != nil && view.Age <= maxStatusAge && !view.isRefusing() && c.describeMismatch(view) == ""
 }
 
@@ -129,12 +133,12 @@ func (v NodeView) isRefusing() bool {
 }
 
 // isRefusing reports whether too many nodes refuse connections for the others to form a quorum.
-func (c *clusterFacts) isRefusing() bool {
+func (c *observedCluster) isRefusing() bool {
 	return len(slices.DeleteFunc(slices.Clone(c.views), NodeView.isRefusing)) < c.getQuorumSize()
 }
 
 // describeMismatch says how a node's identity differs from the plan, or returns "".
-func (c *clusterFacts) describeMismatch(view NodeView) string {
+func (c *observedCluster) describeMismatch(view NodeView) string {
 	if view.Status == nil || view.Status.Cluster == c.Name && view.Status.Version == c.Version.String() {
 		return ""
 	}
@@ -143,47 +147,50 @@ func (c *clusterFacts) describeMismatch(view NodeView) string {
 }
 
 // describeNodeProblem says why a node does not count toward a quorum, or returns "".
-func (c *clusterFacts) describeNodeProblem(view NodeView) string {
+func (c *observedCluster) describeNodeProblem(view NodeView) string {
 	switch {
 	case c.describeMismatch(view) != "":
 		return c.describeMismatch(view)
-	case c.isFresh(view) && view.Status.Recovering:
+	case c.isRecent(view) && view.Status.Recovering:
 		return view.Address + " is recovering"
-	case c.isFresh(view):
+	case c.isRecent(view):
 		return ""
 	case view.Err != nil && view.DialErr == nil && view.Status == nil:
 		// A node closes a connection of another protocol without a reply.
-		return fmt.Sprintf("%s does not answer: %v; if that persists, check the plan's certs and version %s", view.Address, view.Err, c.Version)
+		return fmt.Sprintf("%s does not answer: %v; if that persists, check the plan's certs and version %s",
+			view.Address, view.Err, c.Version)
 	case view.Err != nil:
 		return fmt.Sprintf("%s does not answer: %v", view.Address, view.Err)
 	}
 	return view.Address + " does not answer"
 }
 
-// describeUnreadyNode is describeNodeProblem for reports. It includes a node that may vote, but that its peers refuse or do not reach.
-func (c *clusterFacts) describeUnreadyNode(view NodeView) string {
+// describeUnreadyNode is describeNodeProblem for reports. It includes a node that may vote, but that its peers refuse
+// or do not reach.
+func (c *observedCluster) describeUnreadyNode(view NodeView) string {
 	switch problem := c.describeNodeProblem(view); {
 	case problem != "":
 		return problem
 	case view.Status.BuildVersion < c.latest.Control.FeatureVersion:
-		return fmt.Sprintf("%s supports only feature version %d, and cluster %s is at %d", view.Address, view.Status.BuildVersion, c.Name, c.latest.Control.FeatureVersion)
+		return fmt.Sprintf("%s supports only feature version %d, and cluster %s is at %d", view.Address,
+			view.Status.BuildVersion, c.Name, c.latest.Control.FeatureVersion)
 	case c.isWithoutLeader(view.Status):
 		return view.Address + " has no leader"
 	}
 	return ""
 }
 
-func (c *clusterFacts) getEpoch() replication.Epoch { return c.latest.Control.Configuration.Epoch }
+func (c *observedCluster) getEpoch() replication.Epoch { return c.latest.Control.Configuration.Epoch }
 
-func (c *clusterFacts) getLink() *replication.Link { return &c.latest.Control.Link }
+func (c *observedCluster) getLink() *replication.Link { return &c.latest.Control.Link }
 
-func (c *clusterFacts) getPhase() replication.Phase { return c.latest.Control.Phase }
+func (c *observedCluster) getPhase() replication.Phase { return c.latest.Control.Phase }
 
-func (c *clusterFacts) getQuorumSize() int { return len(c.Endpoints)/2 + 1 }
+func (c *observedCluster) getQuorumSize() int { return len(c.Endpoints)/2 + 1 }
 
-func (c *clusterFacts) countNodes(matches func(*replication.Status) bool) int {
+func (c *observedCluster) countNodes(matches func(*replication.Status) bool) int {
 	count := 0
-	for _, status := range c.fresh {
+	for _, status := range c.recent {
 		if matches(status) {
 			count++
 		}
@@ -191,49 +198,52 @@ func (c *clusterFacts) countNodes(matches func(*replication.Status) bool) int {
 	return count
 }
 
-func (c *clusterFacts) countVoters() int {
+func (c *observedCluster) countVoters() int {
 	return c.countNodes(func(status *replication.Status) bool { return !status.Recovering })
 }
 
-func (c *clusterFacts) countReadyNodes() int {
-	return len(slices.DeleteFunc(slices.Clone(c.views), func(view NodeView) bool { return c.describeUnreadyNode(view) != "" }))
+func (c *observedCluster) countReadyNodes() int {
+	return len(slices.DeleteFunc(slices.Clone(c.views), func(view NodeView) bool {
+		return c.describeUnreadyNode(view) != ""
+	}))
 }
 
-func (c *clusterFacts) hasQuorum() bool { return c.countVoters() >= c.getQuorumSize() }
+func (c *observedCluster) hasQuorum() bool { return c.countVoters() >= c.getQuorumSize() }
 
 // isHealthy reports whether the cluster can execute a command. Followers forward it to an unobserved leader.
-func (c *clusterFacts) isHealthy() bool { return c.leaderName != "" && c.hasQuorum() }
+func (c *observedCluster) isHealthy() bool { return c.leaderName != "" && c.hasQuorum() }
 
-// isLeaderObserved reports whether the cluster is healthy and its leader has a fresh status.
-func (c *clusterFacts) isLeaderObserved() bool { return c.leader != nil && c.hasQuorum() }
+// isLeaderObserved reports whether the cluster is healthy and its leader has a recent status.
+func (c *observedCluster) isLeaderObserved() bool { return c.leader != nil && c.hasQuorum() }
 
 // getContactAge returns the time since any node last heard from the other cluster's
 // quorum, or 0 if no node can tell.
-func (c *clusterFacts) getContactAge() time.Duration {
+func (c *observedCluster) getContactAge() time.Duration {
 	return c.getMinLinkAge(func(status *replication.Status) time.Duration { return status.PeerContactAge })
 }
 
-// getRelaySilence returns the time since any node last heard from a bridge, or 0 if no node can tell.
-func (c *clusterFacts) getRelaySilence() time.Duration {
-	return c.getMinLinkAge(func(status *replication.Status) time.Duration { return status.RelaySilence })
+// getRelayIdleTime returns the time since any node last heard from a bridge, or 0 if no node can tell.
+func (c *observedCluster) getRelayIdleTime() time.Duration {
+	return c.getMinLinkAge(func(status *replication.Status) time.Duration { return status.RelayIdleTime })
 }
 
 // isUsingLink reports whether the measurements in status describe the cluster's current link. A node that
 // has not applied that link measures another or none, and one without the others' leader serves no client.
-func (c *clusterFacts) isUsingLink(status *replication.Status) bool {
+func (c *observedCluster) isUsingLink(status *replication.Status) bool {
 	link := &status.Control.Link
-	return !status.Recovering && link.State != replication.LinkNone && link.SeedID == c.getLink().SeedID && !c.isWithoutLeader(status)
+	return !status.Recovering && link.State != replication.LinkNone && link.SeedID == c.getLink().SeedID &&
+		!c.isWithoutLeader(status)
 }
 
 // isWithoutLeader reports whether the node that reported status knows no leader although the cluster has one.
-func (c *clusterFacts) isWithoutLeader(status *replication.Status) bool {
+func (c *observedCluster) isWithoutLeader(status *replication.Status) bool {
 	return status.Leader == "" && c.leaderName != ""
 }
 
 // getMinLinkAge returns the lowest getAge of the nodes that use the current link, or 0 if there are none.
-func (c *clusterFacts) getMinLinkAge(getAge func(*replication.Status) time.Duration) time.Duration {
+func (c *observedCluster) getMinLinkAge(getAge func(*replication.Status) time.Duration) time.Duration {
 	var ages []time.Duration
-	for _, status := range c.fresh {
+	for _, status := range c.recent {
 		if c.isUsingLink(status) {
 			ages = append(ages, getAge(status))
 		}
@@ -244,10 +254,11 @@ func (c *clusterFacts) getMinLinkAge(getAge func(*replication.Status) time.Durat
 	return slices.Min(ages)
 }
 
-// getLag returns the leader's lag, or that of most nodes if it is lower: a leader that misses acknowledgements does not make the standby slow.
-func (c *clusterFacts) getLag() time.Duration {
+// getLag returns the leader's lag, or that of most nodes if it is lower: a leader that misses acknowledgements does not
+// make the standby slow.
+func (c *observedCluster) getLag() time.Duration {
 	var lags []time.Duration
-	for _, status := range c.fresh {
+	for _, status := range c.recent {
 		if c.isUsingLink(status) {
 			lags = append(lags, status.Lag)
 		}
@@ -256,7 +267,7 @@ func (c *clusterFacts) getLag() time.Duration {
 }
 
 // getDelay returns by how much the replies of the leader, or of most nodes, have recently been late.
-func (c *clusterFacts) getDelay() (leaderDelay time.Duration) {
+func (c *observedCluster) getDelay() (leaderDelay time.Duration) {
 	var delays []time.Duration
 	for _, view := range c.views {
 		delays = append(delays, view.Delay)
@@ -268,8 +279,10 @@ func (c *clusterFacts) getDelay() (leaderDelay time.Duration) {
 }
 
 // hasAnsweredWithin reports whether a quorum has a status of at most maxAge.
-func (c *clusterFacts) hasAnsweredWithin(maxAge time.Duration) bool {
-	return len(slices.DeleteFunc(slices.Clone(c.views), func(view NodeView) bool { return view.Status == nil || view.Age > maxAge })) >= c.getQuorumSize()
+func (c *observedCluster) hasAnsweredWithin(maxAge time.Duration) bool {
+	return len(slices.DeleteFunc(slices.Clone(c.views), func(view NodeView) bool {
+		return view.Status == nil || view.Age > maxAge
+	})) >= c.getQuorumSize()
 }
 
 // getMedian sorts durations, and returns 0 if there are none.
@@ -281,9 +294,9 @@ func getMedian(durations []time.Duration) time.Duration {
 	return durations[len(durations)/2]
 }
 
-func (c *clusterFacts) getWriteLatency() time.Duration {
+func (c *observedCluster) getWriteLatency() time.Duration {
 	var latency time.Duration
-	for _, status := range c.fresh {
+	for _, status := range c.recent {
 		latency = max(latency, status.WriteLatency)
 	}
 	return latency
@@ -298,10 +311,10 @@ func findClients(status *replication.Status, group string) replication.GroupClie
 	return replication.GroupClients{}
 }
 
-// sumClients adds up the sessions of group over the fresh nodes.
-func (c *clusterFacts) sumClients(group string) replication.GroupClients {
+// sumClients adds up the sessions of group over the recent nodes.
+func (c *observedCluster) sumClients(group string) replication.GroupClients {
 	total := replication.GroupClients{Group: group}
-	for _, status := range c.fresh {
+	for _, status := range c.recent {
 		clients := findClients(status, group)
 		total.ActiveCount += clients.ActiveCount
 		total.UnresponsiveCount += clients.UnresponsiveCount
@@ -313,15 +326,15 @@ func (c *clusterFacts) sumClients(group string) replication.GroupClients {
 	return total
 }
 
-func (c *clusterFacts) countActiveClients() (count int64) {
+func (c *observedCluster) countActiveClients() (count int64) {
 	for _, group := range c.listActiveGroups() {
 		count += c.sumClients(group).ActiveCount
 	}
 	return count
 }
 
-func (c *clusterFacts) countIdleSessions() (count int64) {
-	for _, status := range c.fresh {
+func (c *observedCluster) countIdleSessions() (count int64) {
+	for _, status := range c.recent {
 		for _, clients := range status.Groups {
 			count += clients.IdleCount
 		}
@@ -330,9 +343,9 @@ func (c *clusterFacts) countIdleSessions() (count int64) {
 }
 
 // listActiveGroups returns the sorted names of the groups with a responsive active client.
-func (c *clusterFacts) listActiveGroups() []string {
+func (c *observedCluster) listActiveGroups() []string {
 	var groups []string
-	for _, status := range c.fresh {
+	for _, status := range c.recent {
 		for _, clients := range status.Groups {
 			if clients.ActiveCount > 0 {
 				groups = append(groups, clients.Group)
@@ -343,9 +356,9 @@ func (c *clusterFacts) listActiveGroups() []string {
 	return slices.Compact(groups)
 }
 
-func (c *clusterFacts) listUnmanagedClients() []string {
+func (c *observedCluster) listUnmanagedClients() []string {
 	var addresses []string
-	for _, status := range c.fresh {
+	for _, status := range c.recent {
 		addresses = append(addresses, status.UnmanagedClients...)
 	}
 	slices.Sort(addresses)
@@ -354,12 +367,14 @@ func (c *clusterFacts) listUnmanagedClients() []string {
 
 // hasClients reports whether a responsive client of any kind uses the node that reported status.
 func hasClients(status *replication.Status) bool {
-	return slices.ContainsFunc(status.Groups, func(clients replication.GroupClients) bool { return clients.ActiveCount > 0 }) ||
+	return slices.ContainsFunc(status.Groups, func(clients replication.GroupClients) bool {
+		return clients.ActiveCount > 0
+	}) ||
 		len(status.UnmanagedHosts) > 0
 }
 
 // describeGroups lists the groups with responsive clients that depend on the cluster.
-func (c *clusterFacts) describeGroups() []string {
+func (c *observedCluster) describeGroups() []string {
 	var descriptions []string
 	for _, group := range c.listActiveGroups() {
 		descriptions = append(descriptions, fmt.Sprintf("%d of group %q", c.sumClients(group).ActiveCount, group))

@@ -67,7 +67,8 @@ type Operation struct {
 	// Followers are later submissions of the same step, which share the outcome.
 	Followers []OperationID `json:"followers,omitempty"`
 	Step      Step          `json:"step"`
-	// PreviousSite, and the EarlierSites before it, must finish this operation first, except as Rollout allows. One that has may move to FinishedSites, since its history is bounded.
+	// PreviousSite, and the EarlierSites before it, must finish this operation first, except as Rollout allows. One
+	// that has may move to FinishedSites, since its history is bounded.
 	PreviousSite  string   `json:"previous_site,omitempty"`
 	EarlierSites  []string `json:"earlier_sites,omitempty"`
 	FinishedSites []string `json:"finished_sites,omitempty"`
@@ -87,9 +88,11 @@ type Operation struct {
 	PredatesRestart bool `json:"predates_restart,omitempty"`
 	// Notes holds the result of each finished task.
 	Notes []string `json:"notes,omitempty"`
-	// Baseline is the site's health before the latest move or promote. A new leader would measure levels that have already risen.
+	// Baseline is the site's health before the latest move or promote. A new leader would measure levels that have
+	// already risen.
 	Baseline *HealthLevels `json:"baseline,omitempty"`
-	// ExceedsBaseline is true while a rate fails its gate, so that a new leader keeps the move paused until it has measured.
+	// ExceedsBaseline is true while a rate fails its gate, so that a new leader keeps the move paused until it has
+	// measured.
 	ExceedsBaseline bool `json:"exceeds_baseline,omitempty"`
 	// DiscardedSeed is the standby's seed at the start of a discard of stray writes.
 	DiscardedSeed replication.SeedID `json:"discarded_seed,omitempty"`
@@ -111,7 +114,8 @@ func (o *Operation) listPredecessors() []string {
 
 func (o *Operation) removePredecessor(name string) {
 	names := slices.DeleteFunc(o.listPredecessors(), func(other string) bool { return other == name })
-	if o.PreviousSite, o.EarlierSites = "", nil; len(names) > 0 {
+	o.PreviousSite, o.EarlierSites = "", nil
+	if len(names) > 0 {
 		o.PreviousSite, o.EarlierSites = names[len(names)-1], names[:len(names)-1]
 	}
 }
@@ -130,7 +134,8 @@ func listTasks(step Step, groups []string, settings plan.Settings) []Task {
 	if step.Group != "" && step.Group != plan.AllGroups {
 		groups = []string{step.Group}
 	}
-	rollbackAll := slices.Concat([]Task{{Kind: taskReturnAuthority}}, listGroupTasks(taskMoveBack), []Task{{Kind: taskListUnplanned}})
+	rollbackAll := slices.Concat([]Task{{Kind: taskReturnAuthority}}, listGroupTasks(taskMoveBack),
+		[]Task{{Kind: taskListUnplanned}})
 	switch step.Action {
 	case ActionPreflight:
 		return []Task{{Kind: taskPreflight}}
@@ -227,7 +232,7 @@ func (t *tick) advanceOperation() {
 		t.resetTaskMemory(task)
 	}
 	if task.Kind == taskTakeover && !t.capabilities.TracksHistory {
-		t.blockTask(refusePermanently("bring back the primary; or see \"Losing a cluster\" in docs/etcd-migration.md",
+		t.blockTask(refusePermanently("bring back the primary; or see \"Losing a cluster\" in docs/migrate-etcd.md",
 			"a cluster of version %s cannot skip the revisions that an override may lose", t.source.Version))
 		return
 	}
@@ -235,9 +240,10 @@ func (t *tick) advanceOperation() {
 		t.runTakeover(operation.Step)
 		return
 	}
-	// An adoption whose gate passes changes nothing that the other gates read.
-	if t.needsAdoption() && (!t.isPreview || t.checkAdoption() != nil) {
-		t.blockTask(cmp.Or(t.checkAdoption(), refuseTemporarily(commandStatus, "the clusters have not confirmed their epoch yet")))
+	// A reconciliation whose gate passes changes nothing that the other gates read.
+	if t.needsReconciliation() && (!t.isPreview || t.checkReconciliation() != nil) {
+		t.blockTask(cmp.Or(t.checkReconciliation(),
+			refuseTemporarily(commandStatus, "the clusters have not confirmed their epoch yet")))
 		return
 	}
 	if t.isTransitionPending() {
@@ -276,7 +282,8 @@ func (t *tick) checkFinishedMoves() *refusal {
 	}
 	for _, task := range operation.Tasks[:operation.TaskIndex] {
 		if task.Kind == taskMove && !t.isRoutedTo(task.Group, t.target) && t.checkPrimary() == nil {
-			return refuseTemporarily(formatMoveCommand(task.Group), "group %q has moved, but cluster %s no longer routes it to cluster %s, as after a restore",
+			return refuseTemporarily(formatMoveCommand(task.Group),
+				"group %q has moved, but cluster %s no longer routes it to cluster %s, as after a restore",
 				task.Group, t.primary.Name, t.target.Name)
 		}
 	}
@@ -344,7 +351,8 @@ func (t *tick) finishTask(format string, arguments ...any) {
 	t.decide(DecisionAdvance, "%s: %s", operation.Tasks[operation.TaskIndex], cmp.Or(note, "finished"))
 	operation.TaskIndex++
 	if !operation.TaskStarted && operation.isAtTask(taskBake) {
-		if baseline, isPending := t.record.findPendingBake(operation.Tasks[operation.TaskIndex].Group); isPending && !t.isRetired() {
+		if baseline, isPending := t.record.findPendingBake(operation.Tasks[operation.TaskIndex].Group); isPending &&
+			!t.isRetired() {
 			operation.Baseline = baseline
 		} else {
 			operation.TaskIndex++ // Nothing changed, so there is nothing to observe.
@@ -378,7 +386,8 @@ func (t *tick) blockTask(failed *refusal) {
 	case t.isWithin(t.getTaskTimer(timerBlockedTask), !failed.permanent, timeout):
 		t.reportActivity("%s: waiting because %s", task, failed.reason)
 	case operation.HasEffect:
-		t.endOperation(OutcomeInterrupted, strings.TrimPrefix(fmt.Sprintf("%s; stopped at %q: %s", operation.Failure, task, failed), "; "))
+		t.endOperation(OutcomeInterrupted,
+			strings.TrimPrefix(fmt.Sprintf("%s; stopped at %q: %s", operation.Failure, task, failed), "; "))
 	case operation.Changes != "":
 		t.endOperation(OutcomeRefused, failed.String())
 	case t.skipIfUnreachable(failed):
@@ -400,7 +409,7 @@ func (t *tick) endOperation(outcome Outcome, message string) {
 	if running := t.record.Operation; outcome == OutcomeRefused && running.Changes != "" {
 		outcome, message = OutcomeInterrupted, running.Changes+", but "+message
 	}
-	if outcome != OutcomeDone && !t.needsAdoption() {
+	if outcome != OutcomeDone && !t.needsReconciliation() {
 		t.next.StepSerial++ // A restored log must not continue this operation.
 	}
 	t.decision.Outcome, t.decision.Message = outcome, message

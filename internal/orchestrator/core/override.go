@@ -13,13 +13,13 @@ import (
 const refutationPeriod = time.Second
 
 // getOverrideEpoch returns the epoch of a takeover that is decided without knowing the site's current one.
-func (f *siteFacts) getOverrideEpoch(now time.Time, cluster *clusterFacts) replication.Epoch {
+func (f *observedSite) getOverrideEpoch(now time.Time, cluster *observedCluster) replication.Epoch {
 	highest := max(f.record.Transition.To.Epoch, f.source.getEpoch(), f.target.getEpoch(), f.getRecordedEpoch())
 	return replication.GetOverrideEpoch(now, highest, replication.Epoch(cluster.role))
 }
 
 // checkOverridePlan fails if a takeover by cluster could reach, or outrank, a cluster that the plan does not describe.
-func (f *siteFacts) checkOverridePlan(cluster *clusterFacts) *refusal {
+func (f *observedSite) checkOverridePlan(cluster *observedCluster) *refusal {
 	if cluster == f.source && f.predatesPreviousRetire() {
 		return cluster.checkSingleInstance()
 	}
@@ -28,7 +28,7 @@ func (f *siteFacts) checkOverridePlan(cluster *clusterFacts) *refusal {
 
 // checkTargetIsNotRetired fails if the target was the source of a migration to a cluster that has the name of this
 // plan's source. This plan's source is never the primary in sync mode, and has its own instance.
-func (f *siteFacts) checkTargetIsNotRetired() *refusal {
+func (f *observedSite) checkTargetIsNotRetired() *refusal {
 	control := &f.target.latest.Control
 	if control.Phase != replication.PhaseFenced || control.Configuration.Primary != f.source.Name ||
 		f.target.getEpoch() <= f.source.getEpoch() {
@@ -45,7 +45,7 @@ func (f *siteFacts) checkTargetIsNotRetired() *refusal {
 }
 
 // findCluster returns the source, with a refusal, if name is that of neither cluster.
-func (f *siteFacts) findCluster(name kv.ClusterName) (*clusterFacts, *refusal) {
+func (f *observedSite) findCluster(name kv.ClusterName) (*observedCluster, *refusal) {
 	switch name {
 	case f.source.Name:
 		return f.source, nil
@@ -63,7 +63,8 @@ func (t *tick) runTakeover(step Step) {
 	case unknown != nil:
 		t.blockTask(unknown)
 		return
-	case cluster == t.primary && !t.needsAdoption() && t.checkPrimary() == nil && !t.lacksWatermark(cluster.latest):
+	case cluster == t.primary && !t.needsReconciliation() && t.checkPrimary() == nil &&
+		!t.lacksWatermark(cluster.latest):
 		t.finishTask("cluster %s is the primary at epoch %d", cluster.Name, t.configuration.Epoch)
 		return
 	}
@@ -85,37 +86,37 @@ func (t *tick) runTakeover(step Step) {
 	t.startTask()
 	t.decideTakeover(cluster, reason)
 	t.next.Transition.LongestTTL = step.getLongestTTL()
-	if t.needsAdoption() {
-		t.raiseBallot()
+	if t.needsReconciliation() {
+		t.raiseGeneration()
 		t.next.Transition.To.Epoch = t.getOverrideEpoch(t.now, cluster)
-		t.adoptLastStep(t.source.latest, t.target.latest)
-		t.endAdoption()
+		t.reconcileLastStep(t.source.latest, t.target.latest)
+		t.endReconciliation()
 		t.pauseAfterLostLog()
 		t.recordRecovery(cluster, reason)
 	}
 }
 
 // checkOverride is the gate of a takeover by cluster, which is not a working primary.
-func (t *tick) checkOverride(cluster *clusterFacts, destroyed kv.ClusterName) *refusal {
+func (t *tick) checkOverride(cluster *observedCluster, destroyed kv.ClusterName) *refusal {
 	quarantine, other := t.checkQuarantine(), t.getOtherCluster(cluster)
 	if t.record.Operation.TaskStarted {
 		return refuseTemporarily(commandStatus, "cluster %s has not taken over yet%s", cluster.Name,
 			t.transitionSender.describeError())
 	}
-	if t.needsAdoption() {
-		// The other gates need the site's epoch, so an override replaces only an adoption that fails.
+	if t.needsReconciliation() {
+		// The other gates need the site's epoch, so an override replaces only a reconciliation that fails.
 		hasEpoch := max(t.record.Transition.To.Epoch, t.getObservedConfiguration().Epoch) > 0
 		switch failed := t.checkOverridePlan(cluster); {
 		case failed != nil:
 			return failed
-		case hasEpoch && t.checkAdoption() == nil:
+		case hasEpoch && t.checkReconciliation() == nil:
 			return refuseTemporarily(commandStatus, "the clusters have not confirmed their epoch yet")
 		case other.acceptsWritesAlone() && !t.isForeign(other, other.latest):
-			return refuseTemporarily("stop its nodes first", "cluster %s is running as the primary of epoch %d", other.Name,
-				other.getEpoch())
+			return refuseTemporarily("stop its nodes first", "cluster %s is running as the primary of epoch %d",
+				other.Name, other.getEpoch())
 		}
 	}
-	isServing := !t.needsAdoption() && t.checkPrimary() == nil
+	isServing := !t.needsReconciliation() && t.checkPrimary() == nil
 	switch {
 	case isServing && quarantine != nil && !quarantine.permanent:
 		return quarantine
@@ -136,15 +137,15 @@ func (t *tick) checkOverride(cluster *clusterFacts, destroyed kv.ClusterName) *r
 
 // fenceBeforeOverride reports whether other is known to serve nothing, and to refuse every transition decided so far.
 // Until then it fences other. The lock delay starts at the takeover, so no renewal may be acknowledged after that.
-func (t *tick) fenceBeforeOverride(other *clusterFacts) bool {
+func (t *tick) fenceBeforeOverride(other *observedCluster) bool {
 	if t.isForeign(other, other.latest) {
 		return true
 	}
-	ballot, decided := t.record.Ballot, t.record.Transition.To.Epoch
-	if t.needsAdoption() {
-		ballot = t.raiseBallot()
+	generation, decided := t.record.Generation, t.record.Transition.To.Epoch
+	if t.needsReconciliation() {
+		generation = t.raiseGeneration()
 	}
-	switch status := t.probeCluster(other, ballot); {
+	switch status := t.probeCluster(other, generation); {
 	case status == nil:
 	case !status.Control.HoldsCopy():
 		return true
@@ -159,7 +160,7 @@ func (t *tick) fenceBeforeOverride(other *clusterFacts) bool {
 		fence := status.Control.NewFence()
 		fence.LaterEpoch = decided
 		t.executeCommand(&t.fenceSenders[other.role], 0, repeatInterval, other,
-			replication.Command{Fence: fence, Ballot: ballot})
+			replication.Command{Fence: fence, Generation: generation})
 	}
 	t.waitForConfirmation("cluster %s has not confirmed its fence%s", other.Name,
 		t.fenceSenders[other.role].describeError())

@@ -13,10 +13,11 @@ import (
 )
 
 func (s *simulation) overrideStandalone(primary, destroyed kv.ClusterName) (*StandaloneTakeover, error) {
-	return NewStandaloneTakeover(s.now, s.Site, s.views, Step{Action: ActionRecover, Primary: primary, Destroyed: destroyed})
+	return NewStandaloneTakeover(s.now, s.Site, s.views,
+		Step{Action: ActionRecover, Primary: primary, Destroyed: destroyed})
 }
 
-// restart makes the cluster unproven, with the first length changes of its log.
+// restart makes the cluster unverified, with the first length changes of its log.
 func (c *fakeCluster) restart(length int) {
 	c.log = slices.Clone(c.log[:length])
 	position := replication.Position{Sequence: replication.Sequence(length), Revision: kv.Revision(length + 1)}
@@ -43,7 +44,8 @@ func TestOverrideBesideAnUnreachablePrimaryNeedsTheStatement(t *testing.T) {
 		t.Errorf("LongestTTL = %s, expected %s", ttl, replication.DefaultLongestTTL)
 	}
 	audit := s.state.Sites[s.Name].Audit
-	if last := audit[len(audit)-2:]; last[0].Step != step || !strings.Contains(last[1].Message, "cluster old is destroyed") {
+	if last := audit[len(audit)-2:]; last[0].Step != step ||
+		!strings.Contains(last[1].Message, "cluster old is destroyed") {
 		t.Errorf("the audit log ends with %+v, expected the statement in both records", last)
 	}
 }
@@ -77,11 +79,13 @@ func TestStandaloneOverrideNeedsAFenceOrAnUncontradictedStatement(t *testing.T) 
 		s.runFor(time.Second)
 		s.pollNodes(s.now.Add(time.Millisecond), time.Second, true)
 		s.views[RoleGateway] = []NodeView{{Status: &replication.Status{ReachesOnlyTarget: witness == "the gateway"}}}
-		if _, err := s.overrideStandalone("old", ""); err == nil || !strings.Contains(err.Error(), "--destroyed new --without-orchestrator") {
+		if _, err := s.overrideStandalone("old", ""); err == nil ||
+			!strings.Contains(err.Error(), "--destroyed new --without-orchestrator") {
 			t.Errorf("without a statement the override returned %v, expected it to name the command", err)
 		}
 		override, err := s.overrideStandalone("old", "new")
-		if (err == nil) != (witness == "") || err != nil && !strings.Contains(err.Error(), "is not destroyed: "+witness) {
+		if (err == nil) != (witness == "") ||
+			err != nil && !strings.Contains(err.Error(), "is not destroyed: "+witness) {
 			t.Errorf("with witness %q the override returned %v", witness, err)
 		}
 		if err == nil && override.Takeover.Transition.LongestTTL == 0 {
@@ -142,7 +146,8 @@ func TestPrimaryBehindTheWatermarkWaitsForTheOperator(t *testing.T) {
 				return
 			}
 			alerts := s.describeSite().Alerts
-			if len(alerts) == 0 || !strings.Contains(alerts[0].Message, "lacks changes") || !strings.Contains(alerts[0].Next, "--primary old,") {
+			if len(alerts) == 0 || !strings.Contains(alerts[0].Message, "lacks changes") ||
+				!strings.Contains(alerts[0].Next, "--primary old,") {
 				t.Errorf("the alerts are %+v, expected the loss and the override", alerts)
 			}
 			s.runSteps("recover --primary old")

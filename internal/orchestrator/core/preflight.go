@@ -48,10 +48,10 @@ func (r PreflightReport) HasFailed() bool {
 
 // RunPreflight evaluates the gates of a seed on one observation, and lists the tasks that step would run.
 func RunPreflight(site plan.Site, settings plan.Settings, observation Observation, step Step) PreflightReport {
-	facts := newSiteFacts(site, settings.ApplyDefaults(), Record{}, observation)
+	observed := newObservedSite(site, settings.ApplyDefaults(), Record{}, observation)
 	report := PreflightReport{Site: site.Name}
-	report.Checks, _ = facts.listChecks()
-	report.Tasks = facts.describeTasks(listTasks(step, site.ListGroups(), settings))
+	report.Checks, _ = observed.listChecks()
+	report.Tasks = observed.describeTasks(listTasks(step, site.ListGroups(), settings))
 	return report
 }
 
@@ -70,12 +70,14 @@ func (l *checkList) addGate(name string, failed *refusal, format string, argumen
 }
 
 func (l *checkList) addWarning(name, format string, arguments ...any) {
-	l.checks = append(l.checks, Check{Name: name, Severity: SeverityWarning, Message: fmt.Sprintf(format, arguments...)})
+	l.checks = append(l.checks, Check{
+		Name: name, Severity: SeverityWarning, Message: fmt.Sprintf(format, arguments...),
+	})
 }
 
-func (l *checkList) addQuorumGate(cluster *clusterFacts) {
-	l.addGate("quorum", cluster.checkHealth(), "cluster %s (%s) has %d of %d nodes ready", cluster.Name, cluster.Version,
-		cluster.countReadyNodes(), len(cluster.Endpoints))
+func (l *checkList) addQuorumGate(cluster *observedCluster) {
+	l.addGate("quorum", cluster.checkHealth(), "cluster %s (%s) has %d of %d nodes ready", cluster.Name,
+		cluster.Version, cluster.countReadyNodes(), len(cluster.Endpoints))
 	for _, view := range cluster.views {
 		if problem := cluster.describeUnreadyNode(view); problem != "" && cluster.hasQuorum() {
 			l.addWarning("node", "%s", problem)
@@ -84,14 +86,15 @@ func (l *checkList) addQuorumGate(cluster *clusterFacts) {
 }
 
 // listChecks returns the checks and the first that failed. It omits those that need an unreachable cluster.
-func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
+func (f *observedSite) listChecks() (checks []Check, firstFailure *refusal) {
 	if !f.capabilities.InstallsSeeds && !f.isRetired() {
 		return f.listSnapshotChecks()
 	}
 	var list checkList
 	addGate, addWarning := list.addGate, list.addWarning
 	addKeyspaceGate := func() {
-		addGate("keyspace", f.checkSingleKeyspace(), "the site has one keyspace, and one cluster that assigns its revisions")
+		addGate("keyspace", f.checkSingleKeyspace(),
+			"the site has one keyspace, and one cluster that assigns its revisions")
 	}
 	if failed := f.checkDroppedSource(); failed != nil {
 		addGate("plan", failed, "")
@@ -106,9 +109,10 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 	views := slices.Concat(f.source.views, f.target.views)
 	answeredCount := len(slices.DeleteFunc(slices.Clone(views), func(view NodeView) bool { return view.Status == nil }))
 	if answeredCount > 0 {
-		addGate("identity", f.checkIdentity(), "%d of %d nodes answered, each with the planned cluster name and version", answeredCount, len(views))
+		addGate("identity", f.checkIdentity(),
+			"%d of %d nodes answered, each with the planned cluster name and version", answeredCount, len(views))
 	}
-	for _, cluster := range []*clusterFacts{f.source, f.target} {
+	for _, cluster := range []*observedCluster{f.source, f.target} {
 		if failed := cluster.checkMembership(); failed != nil {
 			addGate("members", failed, "")
 		}
@@ -118,21 +122,27 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 		return list.checks, list.firstFailure
 	}
 
-	addGate("primary", f.checkPrimary(), "cluster %s accepts writes at epoch %d (%s)", f.primary.Name, f.configuration.Epoch, f.configuration.Mode)
-	addGate("standby", cmp.Or(f.checkOwnership(), f.checkQuarantineIsFinal()), "cluster %s is %s and holds no other keyspace", f.standby.Name, f.standby.getPhase())
+	addGate("primary", f.checkPrimary(), "cluster %s accepts writes at epoch %d (%s)", f.primary.Name,
+		f.configuration.Epoch, f.configuration.Mode)
+	addGate("standby", cmp.Or(f.checkOwnership(), f.checkQuarantineIsFinal()),
+		"cluster %s is %s and holds no other keyspace", f.standby.Name, f.standby.getPhase())
 	addKeyspaceGate()
 	if f.isStandalone() && f.standby.getPhase() == replication.PhaseReady && f.checkOwnership() == nil {
-		addWarning("standby", "a seed erases the earlier copy on cluster %s, which is at revision %d; cluster %s is at revision %d",
+		addWarning("standby",
+			"a seed erases the earlier copy on cluster %s, which is at revision %d; cluster %s is at revision %d",
 			f.standby.Name, f.standby.latest.Position.Revision, f.primary.Name, f.primary.latest.Position.Revision)
 	}
 	if failed := f.checkBuilds(); failed != nil {
 		addGate("builds", failed, "")
 	}
-	addGate("memory", f.checkMemory(), "the database of %s is within the size limit of cluster %s", FormatBytes(f.primary.latest.DatabaseBytes), f.standby.Name)
-	addGate("disk", f.checkDiskSpace(), "a seed needs %s on each node of cluster %s", FormatBytes(f.getRequiredDiskBytes()), f.standby.Name)
+	addGate("memory", f.checkMemory(), "the database of %s is within the size limit of cluster %s",
+		FormatBytes(f.primary.latest.DatabaseBytes), f.standby.Name)
+	addGate("disk", f.checkDiskSpace(), "a seed needs %s on each node of cluster %s",
+		FormatBytes(f.getRequiredDiskBytes()), f.standby.Name)
 	if f.hasCurrentCopy() {
 		addGate("mirror", f.checkMirror(), "lag is %s, and each cluster reaches the other", roundDuration(f.getLag()))
-	} else if shortage := forecastRetention(f.primary.latest, *f.settings.RetentionBytes).describeShortage(); shortage != "" {
+	} else if shortage := forecastRetention(f.primary.latest,
+		*f.settings.RetentionBytes).describeShortage(); shortage != "" {
 		addWarning("retention", "%s", shortage)
 	}
 	if failed := f.checkGateways(); failed != nil {
@@ -142,7 +152,8 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 		addWarning("capacity", "%s", shortage)
 	}
 	if groups := f.listUnplannedGroups(); len(groups) > 0 {
-		addWarning("groups", "groups missing from the plan, which only cutover move GROUP moves: %s", formatList(quoteAll(groups)))
+		addWarning("groups", "groups missing from the plan, which only cutover move GROUP moves: %s",
+			formatList(quoteAll(groups)))
 	}
 	if failed := f.source.checkNodesObserved(); failed != nil {
 		addWarning("clients", "retire will be refused while %s", failed.reason)
@@ -158,7 +169,8 @@ func (f *siteFacts) listChecks() (checks []Check, firstFailure *refusal) {
 		moving.WatchCount += clients.WatchCount
 	}
 	addGate("scope", nil, "%d clients, %d watches, %d leases and %d keys (%s) would move",
-		moving.ActiveCount, moving.WatchCount, f.primary.latest.LeaseCount, f.primary.latest.KeyCount, FormatBytes(f.primary.latest.DataBytes))
+		moving.ActiveCount, moving.WatchCount, f.primary.latest.LeaseCount, f.primary.latest.KeyCount,
+		FormatBytes(f.primary.latest.DataBytes))
 	return list.checks, list.firstFailure
 }
 
@@ -173,7 +185,7 @@ func quoteAll(names []string) []string {
 // alreadyDone is the effect of a task that has nothing to do.
 const alreadyDone = "already done"
 
-func (f *siteFacts) describeTasks(tasks []Task) (described []PlannedTask) {
+func (f *observedSite) describeTasks(tasks []Task) (described []PlannedTask) {
 	for _, task := range tasks {
 		if effect := f.describeEffect(task); effect != "" {
 			described = append(described, PlannedTask{Task: task.String(), Effect: effect})
@@ -183,7 +195,7 @@ func (f *siteFacts) describeTasks(tasks []Task) (described []PlannedTask) {
 }
 
 // describeEffect says what task would do now, or returns "" for a task without an effect.
-func (f *siteFacts) describeEffect(task Task) string {
+func (f *observedSite) describeEffect(task Task) string {
 	switch {
 	case task.Kind == taskPreflight, task.Kind == taskListUnplanned:
 		return ""
@@ -193,25 +205,28 @@ func (f *siteFacts) describeEffect(task Task) string {
 		return fmt.Sprintf("erase cluster %s", f.standby.Name)
 	case f.isRetired() && (task.Kind == taskMoveBack || task.Kind == taskReturnAuthority || task.Kind == taskCloseLink):
 		return ""
-	case task.Kind == taskMoveBack && f.isRoutedTo(task.Group, f.source), task.Kind == taskCloseLink && f.isStandalone(),
-		task.Kind == taskReturnAuthority && f.primary == f.source:
+	case task.Kind == taskMoveBack && f.isRoutedTo(task.Group, f.source), task.Kind == taskCloseLink &&
+		f.isStandalone(), task.Kind == taskReturnAuthority && f.primary == f.source:
 		return alreadyDone
 	case task.Kind == taskMoveBack:
 		return fmt.Sprintf("move %d clients to cluster %s", f.target.sumClients(task.Group).ActiveCount, f.source.Name)
 	case task.Kind == taskReturnAuthority:
-		return fmt.Sprintf("make cluster %s the primary, by force if cluster %s is unhealthy", f.source.Name, f.target.Name)
+		return fmt.Sprintf("make cluster %s the primary, by force if cluster %s is unhealthy", f.source.Name,
+			f.target.Name)
 	case task.Kind == taskCloseLink:
 		return fmt.Sprintf("stop mirroring to cluster %s", f.target.Name)
 	case f.isRetired(), task.Kind == taskSeed && f.hasCurrentCopy(), task.Kind == taskPromote && f.primary == f.target,
 		task.Kind == taskMove && f.isRoutedTo(task.Group, f.target):
 		return alreadyDone
 	case task.Kind == taskSeed:
-		return fmt.Sprintf("copy %d keys (%s) to cluster %s", f.primary.latest.KeyCount, FormatBytes(f.primary.latest.DataBytes), f.standby.Name)
+		return fmt.Sprintf("copy %d keys (%s) to cluster %s", f.primary.latest.KeyCount,
+			FormatBytes(f.primary.latest.DataBytes), f.standby.Name)
 	case task.Kind == taskVerify:
 		return "compare all keys of both clusters"
 	case task.Kind == taskMove:
 		clients := f.countMovingClients(task.Group)
-		return fmt.Sprintf("move %d clients with %d watches to cluster %s", clients.ActiveCount, clients.WatchCount, f.target.Name)
+		return fmt.Sprintf("move %d clients with %d watches to cluster %s", clients.ActiveCount, clients.WatchCount,
+			f.target.Name)
 	case task.Kind == taskBake:
 		return fmt.Sprintf("observe for %s if the previous task changed anything", *f.settings.BakeTime)
 	case task.Kind == taskPromote:
@@ -225,7 +240,8 @@ func (f *siteFacts) describeEffect(task Task) string {
 func (t *tick) runPreflight() {
 	// A site's first step also starts its polling, so a node without an answer may be healthy.
 	isUnpolled := func(view NodeView) bool { return view.Status == nil && view.Err == nil }
-	if t.isWithin(t.getTaskTimer(timerFirstPoll), slices.ContainsFunc(slices.Concat(t.source.views, t.target.views), isUnpolled), gateTimeout) {
+	if t.isWithin(t.getTaskTimer(timerFirstPoll),
+		slices.ContainsFunc(slices.Concat(t.source.views, t.target.views), isUnpolled), gateTimeout) {
 		t.reportActivity("preflight: waiting for each node's first answer")
 		return
 	}

@@ -11,7 +11,7 @@ import (
 const preparationTimeout = 2 * time.Minute
 
 // checkGatewayReach passes if the gateways, where all clients use them, could serve in sync mode.
-func (f *siteFacts) checkGatewayReach() *refusal {
+func (f *observedSite) checkGatewayReach() *refusal {
 	problem := cmp.Or(f.primary.latest.Adapter.GatewayProblem, f.standby.latest.Adapter.GatewayProblem)
 	if problem != "" {
 		return refuseTemporarily("check the gateways' logs, then "+commandStatus, "%s", problem)
@@ -20,7 +20,7 @@ func (f *siteFacts) checkGatewayReach() *refusal {
 }
 
 // checkPreparation fails if writes wait for a standby that no recovery would give up, because sync mode is not decided.
-func (f *siteFacts) checkPreparation() *refusal {
+func (f *observedSite) checkPreparation() *refusal {
 	if lag := f.getLag(); f.primary.latest.Adapter.Preparation != replication.PreparationNone && lag > StallTimeout {
 		return refuseTemporarily(commandStatus, "cluster %s has confirmed nothing for %s", f.standby.Name,
 			roundDuration(lag))
@@ -53,24 +53,25 @@ func (t *tick) sendPreparation(level replication.Preparation) {
 // undoPreparation returns the primary to its decided mode, unless this tick needs the preparation. It is the last
 // stage.
 func (t *tick) undoPreparation() {
-	if !t.isSettled() && !t.needsPreparation && !t.needsAdoption() && !t.isTransitionPending() &&
+	if !t.isSettled() && !t.needsPreparation && !t.needsReconciliation() && !t.isTransitionPending() &&
 		t.checkPrimary() == nil {
 		t.sendPreparation(replication.PreparationNone)
 	}
 }
 
-// resumeRecovery sends a decided recovery while the cluster that it gives up prevents the adoption. The command has the
-// log's old ballot, so it does only what a delayed copy of it could. Without an override nothing else would end this.
+// resumeRecovery sends a decided recovery while the cluster that it gives up prevents the reconciliation. The command
+// has the log's old orchestrator generation, so it does only what a delayed copy of it could. Without an override
+// nothing else would end this.
 func (t *tick) resumeRecovery() {
 	kind := t.record.Transition.Kind
 	isRecovery := kind == replication.ForcedRollback || kind == replication.Detach
-	if isRecovery && t.record.IsUnproven && !t.record.Applied && t.checkAdoption() != nil {
+	if isRecovery && t.record.IsUnverified && !t.record.Applied && t.checkReconciliation() != nil {
 		t.sendTransition()
 	}
 }
 
 // isSettled reports whether the primary has no preparation to undo, and no cleanup left from its last transition.
-func (f *siteFacts) isSettled() bool {
+func (f *observedSite) isSettled() bool {
 	return f.primary.latest.Adapter.Preparation == replication.PreparationNone
 }
 

@@ -7,7 +7,9 @@ import (
 
 // PreviewSubmission says whether each site would accept submission now, and what its tasks would do.
 // It judges the gates up to the first task with an effect, and calls no hook. observations holds each site by name.
-func (s State) PreviewSubmission(now time.Time, submission Submission, observations map[string]Observation) ([]PreflightReport, error) {
+func (s State) PreviewSubmission(
+	now time.Time, submission Submission, observations map[string]Observation,
+) ([]PreflightReport, error) {
 	reviewed := map[string]Observation{}
 	for _, site := range s.ListSitesToReview(submission) {
 		reviewed[site.Name] = observations[site.Name]
@@ -25,7 +27,9 @@ func (s State) PreviewSubmission(now time.Time, submission Submission, observati
 	return reports, nil
 }
 
-func (s State) previewSite(now time.Time, site SiteState, id OperationID, observation Observation) (report PreflightReport) {
+func (s State) previewSite(
+	now time.Time, site SiteState, id OperationID, observation Observation,
+) (report PreflightReport) {
 	progress, _ := site.FindProgress(id)
 	check := Check{Name: "step", Severity: SeverityPassed, Message: progress.Step.String() + " would be accepted"}
 	refusal := ""
@@ -37,11 +41,13 @@ func (s State) previewSite(now time.Time, site SiteState, id OperationID, observ
 		check.Message = progress.Step.String() + " is running, and the command would follow it"
 	default:
 		if operation.Changes != "" {
-			report.Checks = []Check{{Name: "step", Severity: SeverityWarning, Message: "it would report: " + operation.Changes}}
+			report.Checks = []Check{
+				{Name: "step", Severity: SeverityWarning, Message: "it would report: " + operation.Changes},
+			}
 		}
 		refusal = s.findFirstRefusal(now, site, observation, true)
-		facts := newSiteFacts(site.Site, site.Settings, site.Record, observation)
-		report.Tasks = facts.describeTasks(operation.Tasks)
+		observed := newObservedSite(site.Site, site.Settings, site.Record, observation)
+		report.Tasks = observed.describeTasks(operation.Tasks)
 	}
 	if refusal != "" {
 		check.Severity = SeverityFailed

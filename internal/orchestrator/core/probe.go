@@ -26,9 +26,9 @@ const maxPendingProbeCount = 64
 
 // probeCause is what a probed status must be newer than.
 type probeCause struct {
-	version  uint64
-	ballot   replication.Ballot
-	restarts [2]replication.RestartID
+	version    uint64
+	generation replication.Generation
+	restarts   [2]replication.RestartID
 	// otherBranch is the other cluster's, so the probed lineage lacks it only after a fork.
 	otherBranch replication.BranchID
 }
@@ -42,17 +42,20 @@ func (p *probe) receiveResult(result Result, now time.Time) {
 }
 
 // probeCluster returns a status of cluster that is newer than the site's record and than
-// each restart seen so far, or nil until there is one. The cluster has then accepted ballot.
-func (t *tick) probeCluster(cluster *clusterFacts, ballot replication.Ballot) *replication.Status {
+// each restart seen so far, or nil until there is one. The cluster has then accepted orchestrator generation.
+func (t *tick) probeCluster(cluster *observedCluster, generation replication.Generation) *replication.Status {
 	p := &t.probes[cluster.role]
-	cause := probeCause{t.durable.getBaseVersion(), ballot, [2]replication.RestartID{t.source.latest.Control.Restart.ID, t.target.latest.Control.Restart.ID},
+	cause := probeCause{t.durable.getBaseVersion(), generation,
+		[2]replication.RestartID{t.source.latest.Control.Restart.ID, t.target.latest.Control.Restart.ID},
 		t.getOtherCluster(cluster).latest.Control.Lineage.GetCurrent().ID}
 	if cause != p.cause || t.now.Sub(p.requestedAt) > t.elapsed || !cluster.isHealthy() {
 		*p = probe{cause: cause}
 	}
-	if p.requestedAt = t.now; cluster.isHealthy() {
+	p.requestedAt = t.now
+	if cluster.isHealthy() {
 		previousID := p.id
-		if t.executeCommand(&p.sender, 0, repeatInterval, cluster, replication.Command{Ballot: ballot}); p.id != previousID {
+		t.executeCommand(&p.sender, 0, repeatInterval, cluster, replication.Command{Generation: generation})
+		if p.id != previousID {
 			p.pendingIDs = append(p.pendingIDs[max(0, len(p.pendingIDs)+1-maxPendingProbeCount):], p.id)
 		}
 	}

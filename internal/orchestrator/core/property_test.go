@@ -12,7 +12,10 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-var randomSteps = []string{"seed", "verify", "move all", "move routing", "promote", "promote", "run", "run", "rollback billing", "rollback all", "cancel", "pause", "resume", "resume"}
+var randomSteps = []string{
+	"seed", "verify", "move all", "move routing", "promote", "promote", "run", "run", "rollback billing",
+	"rollback all", "cancel", "pause", "resume", "resume",
+}
 
 func (s *simulation) healFaults() {
 	s.linkDown, s.mirrorStalled, s.frozen = false, false, false
@@ -24,7 +27,8 @@ func (s *simulation) healFaults() {
 func (s *simulation) injectRandomFault(random *rand.Rand) {
 	cluster := s.getCluster(Role(random.IntN(2)))
 	decided := s.getRecord()
-	isAsyncPrimary := decided.Applied && decided.Transition.To.Mode == replication.ModeAsync && decided.Transition.To.Primary == cluster.Name
+	isAsyncPrimary := decided.Applied && decided.Transition.To.Mode == replication.ModeAsync &&
+		decided.Transition.To.Primary == cluster.Name
 	switch random.IntN(13) {
 	case 0:
 		cluster.down = true
@@ -53,7 +57,8 @@ func (s *simulation) injectRandomFault(random *rand.Rand) {
 		}
 	case 11:
 		// The target is destroyed, in working sync mode. After a stall, a Detach could be on its way.
-		if !s.plan.AsyncReverseMirror && decided.Transition.Kind == replication.Promote && s.source.control.Configuration == decided.Transition.To &&
+		if !s.plan.AsyncReverseMirror && decided.Transition.Kind == replication.Promote &&
+			s.source.control.Configuration == decided.Transition.To &&
 			s.lastAcknowledged.Equal(s.now) && s.now.Sub(s.lastStallEnd) > time.Second {
 			s.target.eraseDisks()
 			s.healFaults()
@@ -125,7 +130,8 @@ func checkRandomSchedules(t *testing.T, settings plan.Settings) {
 
 func TestMachineIsDeterministic(t *testing.T) {
 	first, second := runRandomSchedule(t, 7, plan.Settings{}), runRandomSchedule(t, 7, plan.Settings{})
-	if difference := cmp.Diff(first.decisions, second.decisions) + cmp.Diff(first.commands, second.commands); difference != "" {
+	if difference := cmp.Diff(first.decisions, second.decisions) + cmp.Diff(first.commands,
+		second.commands); difference != "" {
 		t.Fatalf("two runs of one seed differ:\n%s", difference)
 	}
 }

@@ -22,11 +22,14 @@ func getRevisionRange(loss replication.Loss) RevisionRange {
 	return RevisionRange{first, last}
 }
 
-// findLoss returns the released changes that the standby holds and the primary lacks.
-func (f *siteFacts) findLoss() (replication.Loss, bool) { return f.findLossAgainst(f.primary.latest) }
+// findLoss returns the visible changes that the standby holds and the primary lacks.
+func (f *observedSite) findLoss() (replication.Loss, bool) {
+	return f.findLossAgainst(f.primary.latest)
+}
 
-func (f *siteFacts) findLossAgainst(primary *replication.Status) (replication.Loss, bool) {
-	if primary.Control.Configuration != f.configuration || !f.holdsCopy(f.primary, primary) || f.isForeign(f.standby, f.standby.latest) {
+func (f *observedSite) findLossAgainst(primary *replication.Status) (replication.Loss, bool) {
+	if primary.Control.Configuration != f.configuration || !f.holdsCopy(f.primary, primary) ||
+		f.isForeign(f.standby, f.standby.latest) {
 		return replication.Loss{}, false
 	}
 	// The primary's status may be the older one, so its current branch counts as unbounded.
@@ -39,13 +42,14 @@ func (f *siteFacts) findLossAgainst(primary *replication.Status) (replication.Lo
 
 // isLossFinal reports whether no later status can withdraw a result of findLoss. A node that replays its log shows
 // an earlier lineage, and a standby that is not fenced may be on a later branch than the primary's status.
-func (f *siteFacts) isLossFinal() bool {
+func (f *observedSite) isLossFinal() bool {
 	primary, standby := f.primary.latest, f.standby.latest
-	return standby.Control.Phase != replication.PhaseReady && !primary.Recovering && !standby.Recovering && f.getCompareCommand(f.primary, primary, standby) == nil
+	return standby.Control.Phase != replication.PhaseReady && !primary.Recovering && !standby.Recovering &&
+		f.getCompareCommand(f.primary, primary, standby) == nil
 }
 
-// checkQuarantine fails while a seed would erase the only copy of a released change.
-func (f *siteFacts) checkQuarantine() *refusal {
+// checkQuarantine fails while a seed would erase the only copy of a visible change.
+func (f *observedSite) checkQuarantine() *refusal {
 	if !f.capabilities.TracksHistory {
 		return f.checkStrayWrites()
 	}
@@ -55,38 +59,45 @@ func (f *siteFacts) checkQuarantine() *refusal {
 	}
 	revisions := getRevisionRange(loss)
 	if !f.isLossFinal() {
-		return refuseTemporarily(commandStatus, "the primary %s is not yet known to hold revisions %s of cluster %s", f.primary.Name, revisions, f.standby.Name)
+		return refuseTemporarily(commandStatus, "the primary %s is not yet known to hold revisions %s of cluster %s",
+			f.primary.Name, revisions, f.standby.Name)
 	}
-	next := fmt.Sprintf("cutover recover --discard %s, which erases them; or %s, which continues from them and quarantines cluster %s",
+	next := fmt.Sprintf(
+		"cutover recover --discard %s, which erases them; or %s, which continues from them and quarantines cluster %s",
 		revisions, f.formatRecoverCommand(f.standby), f.primary.Name)
-	return refusePermanently(next, "cluster %s is quarantined: it holds the changes of revisions %s, which the primary %s lacks", f.standby.Name, revisions, f.primary.Name)
+	return refusePermanently(next,
+		"cluster %s is quarantined: it holds the changes of revisions %s, which the primary %s lacks", f.standby.Name,
+		revisions, f.primary.Name)
 }
 
 // checkQuarantineIsFinal ignores a fork that statuses of different ages may only suggest.
-func (f *siteFacts) checkQuarantineIsFinal() *refusal {
+func (f *observedSite) checkQuarantineIsFinal() *refusal {
 	if failed := f.checkQuarantine(); failed != nil && failed.permanent {
 		return failed
 	}
 	return nil
 }
 
-// quarantineFork freezes a standby that holds released changes which the primary lacks.
+// quarantineFork freezes a standby that holds visible changes which the primary lacks.
 func (t *tick) quarantineFork() {
 	loss, found := t.findLoss()
 	switch {
-	case !found || t.needsAdoption() || !t.record.Applied || t.checkClusters() != nil:
+	case !found || t.needsReconciliation() || !t.record.Applied || t.checkClusters() != nil:
 	case t.standby.getPhase() == replication.PhaseReady:
 		if t.measureDuration(timerKey{kind: timerFork}) < reseedDelay {
 			return
 		}
-		if primary := t.probeCluster(t.primary, t.record.Ballot); primary != nil && primary.GetCompareCommand(t.standby.latest) == nil {
+		if primary := t.probeCluster(t.primary, t.record.Generation); primary != nil &&
+			primary.GetCompareCommand(t.standby.latest) == nil {
 			if _, isForked := t.findLossAgainst(primary); isForked {
 				t.sendFence(t.standby)
 			}
 		}
 	case loss.Through.Revision > t.primary.latest.Position.Revision && t.configuration.Mode != replication.ModeSync:
 		// Clients that used the fork would refuse the primary, and its fencing tokens would be too low.
-		t.decideTakeover(t.primary, fmt.Sprintf("cluster %s must jump past revision %d of the quarantined cluster %s", t.primary.Name, loss.Through.Revision, t.standby.Name))
+		t.decideTakeover(t.primary,
+			fmt.Sprintf("cluster %s must bump its revision past %d of the quarantined cluster %s", t.primary.Name,
+				loss.Through.Revision, t.standby.Name))
 	}
 }
 
@@ -110,7 +121,8 @@ func (t *tick) runDiscard(revisions RevisionRange) {
 		t.startTask()
 		t.decide(DecisionAdvance, "the operator discards revisions %s from cluster %s", revisions, t.standby.Name)
 	default:
-		t.executeCommand(&t.restartSenders[t.standby.role], 0, repeatInterval, t.standby, replication.Command{Discard: &loss.Through})
+		t.executeCommand(&t.restartSenders[t.standby.role], 0, repeatInterval, t.standby,
+			replication.Command{Discard: &loss.Through})
 		t.reportActivity("erasing cluster %s", t.standby.Name)
 	}
 }

@@ -9,11 +9,12 @@ import (
 )
 
 const (
-	// StallTimeout is how long a handover or the sync confirmations may make no progress before one cluster is given up.
-	// Evidence of a failure shortens it and evidence of load extends it; see getStallTimeout.
+	// StallTimeout is how long a handover or the sync confirmations may make no progress before one cluster is given
+	// up. Evidence of a failure shortens it and evidence of load extends it; see getStallTimeout.
 	StallTimeout = time.Second
-	// silenceTimeout replaces StallTimeout if one cluster does not hear from the other at all, which no slow disk or backlog causes.
-	silenceTimeout = 700 * time.Millisecond
+	// idleTimeout replaces StallTimeout if one cluster does not hear from the other at all, which no slow disk or
+	// backlog causes.
+	idleTimeout = 700 * time.Millisecond
 	// maxRecoveryDelay leaves time to recover and serve the backlog within the 2 s that a write may wait.
 	maxRecoveryDelay = 1300 * time.Millisecond
 	// From a delay of overloadDelay on, the target is overloaded, and its stalls have no useful bound.
@@ -32,47 +33,54 @@ const (
 )
 
 // isElecting reports whether cluster has a quorum that is about to make progress again.
-func (t *tick) isElecting(cluster *clusterFacts) bool {
+func (t *tick) isElecting(cluster *observedCluster) bool {
 	if !cluster.isHealthy() {
 		return cluster.hasQuorum()
 	}
 	if !cluster.isLeaderObserved() {
-		return t.measureDuration(timerKey{kind: timerUnobservedLeader, subject: string(cluster.Name), value: cluster.term}) < unobservedLeaderSettlePeriod
+		return t.measureDuration(timerKey{
+			kind: timerUnobservedLeader, subject: string(cluster.Name), value: cluster.term,
+		}) < unobservedLeaderSettlePeriod
 	}
-	return t.measureDuration(timerKey{kind: timerLeader, subject: string(cluster.Name), value: cluster.term}) < electionSettlePeriod
+	return t.measureDuration(timerKey{
+		kind: timerLeader, subject: string(cluster.Name), value: cluster.term,
+	}) < electionSettlePeriod
 }
 
 // detectRewind reports whether cluster stays behind what it acknowledged to the other one,
 // as after a restore from a backup. The other has dropped those changes, so only a seed repairs it.
-func (t *tick) detectRewind(cluster *clusterFacts) bool {
+func (t *tick) detectRewind(cluster *observedCluster) bool {
 	other, position := t.getOtherCluster(cluster), cluster.latest.Position.Sequence
-	isBehind := cluster.isHealthy() && cluster.getPhase() == replication.PhaseReady && other.getLink().State == replication.LinkFollowing &&
+	isBehind := cluster.isHealthy() && cluster.getPhase() == replication.PhaseReady &&
+		other.getLink().State == replication.LinkFollowing &&
 		cluster.getLink().SeedID == other.getLink().SeedID && position < other.latest.Acknowledged.Sequence
-	return t.hasLasted(timerKey{kind: timerRewind, subject: string(cluster.Name), value: uint64(position)}, isBehind, confirmationPeriod)
+	return t.hasLasted(timerKey{kind: timerRewind, subject: string(cluster.Name), value: uint64(position)}, isBehind,
+		confirmationPeriod)
 }
 
 // getStallTimeout returns the time without progress after which a recovery is due; see journal/busy-is-not-dead.md.
-func (f *siteFacts) getStallTimeout(stall time.Duration) time.Duration {
+func (f *observedSite) getStallTimeout(stall time.Duration) time.Duration {
 	timeout, isOneLost := StallTimeout, f.source.hasQuorum() != f.target.hasQuorum()
-	isLinkSilent := f.source.isLeaderObserved() && f.target.isLeaderObserved() &&
-		min(f.source.getContactAge(), f.target.getContactAge()) >= min(stall, silenceTimeout)-confirmationPeriod/2
+	isLinkUnresponsive := f.source.isLeaderObserved() && f.target.isLeaderObserved() &&
+		min(f.source.getContactAge(), f.target.getContactAge()) >= min(stall, idleTimeout)-confirmationPeriod/2
 	switch {
 	case isOneLost && (f.source.isRefusing() || f.target.isRefusing()):
-		return silenceTimeout / 2 // The nodes have exited, and are not merely slow.
+		return idleTimeout / 2 // The nodes have exited, and are not merely slow.
 	case f.isTargetOverloaded():
 		return overloadStallTimeout
-	case isOneLost || isLinkSilent:
-		timeout = silenceTimeout
+	case isOneLost || isLinkUnresponsive:
+		timeout = idleTimeout
 	}
 	return min(timeout+replication.DelayFactor*max(f.source.getDelay(), f.target.getDelay()), maxRecoveryDelay)
 }
 
-// isTargetOverloaded reports whether the target answers late, and both clusters and a bridge still answer. No recovery would help:
-// the target would be no faster without the source, and the source would be as busy with its load.
-func (f *siteFacts) isTargetOverloaded() bool {
-	maxAge := max(maxRecoveryDelay-confirmationPeriod, replication.DelayFactor*max(f.source.getDelay(), f.target.getDelay()))
-	return f.target.getDelay() >= overloadDelay && f.source.hasAnsweredWithin(maxAge) && f.target.hasAnsweredWithin(maxAge) &&
-		max(f.source.getRelaySilence(), f.target.getRelaySilence()) <= maxAge
+// isTargetOverloaded reports whether the target answers late, and both clusters and a bridge still answer. No recovery
+// would help: the target would be no faster without the source, and the source would be as busy with its load.
+func (f *observedSite) isTargetOverloaded() bool {
+	maxAge := max(maxRecoveryDelay-confirmationPeriod,
+		replication.DelayFactor*max(f.source.getDelay(), f.target.getDelay()))
+	return f.target.getDelay() >= overloadDelay && f.source.hasAnsweredWithin(maxAge) &&
+		f.target.hasAnsweredWithin(maxAge) && max(f.source.getRelayIdleTime(), f.target.getRelayIdleTime()) <= maxAge
 }
 
 // isOverdue reports whether stall, the time without progress, calls for recovery.
@@ -85,12 +93,14 @@ func (t *tick) isOverdue(kind timerKind, stall time.Duration) bool {
 	return stall >= timeout && (!t.electing || stall >= extendedStallTimeout)
 }
 
-// measureWriteStall returns for how long cluster has had a waiting write and released
+// measureWriteStall returns for how long cluster has had a waiting write and exposed
 // nothing, once that exceeds extendedStallTimeout. It detects a hung disk or apply loop.
 //
 // A client's timeout ends its write's wait. The log write goes on, and a hung apply loop also answers no Confirm.
-func (t *tick) measureWriteStall(cluster *clusterFacts) time.Duration {
-	unchanged := t.measureDuration(timerKey{kind: timerReleasedPosition, subject: string(cluster.Name), value: uint64(cluster.latest.Released.Sequence)})
+func (t *tick) measureWriteStall(cluster *observedCluster) time.Duration {
+	unchanged := t.measureDuration(timerKey{
+		kind: timerVisiblePosition, subject: string(cluster.Name), value: uint64(cluster.latest.Visible.Sequence),
+	})
 	waited := cluster.getWriteLatency()
 	if waited >= diskStallAge {
 		retried := t.measureDuration(timerKey{kind: timerWaitingWrites, subject: string(cluster.Name)})
@@ -108,7 +118,7 @@ func (t *tick) measureWriteStall(cluster *clusterFacts) time.Duration {
 // stall must be measured by the cluster that is kept, or seen on both.
 func (t *tick) recoverWrites() {
 	switch {
-	case t.needsAdoption():
+	case t.needsReconciliation():
 	case t.isPending(replication.Promote):
 		t.recoverPromote()
 	case t.isPending(replication.Rollback):
@@ -127,8 +137,10 @@ func (t *tick) recoverPromote() {
 		if !t.isSourceSufficient() {
 			return
 		}
-		if waited := t.measureDuration(timerKey{kind: timerUnsealedPromote, value: uint64(epoch)}); t.discountStall(waited) >= extendedStallTimeout {
-			t.forceRollback(epoch, fmt.Sprintf("cluster %s did not execute the promote in %s%s", t.source.Name, roundDuration(waited), t.transitionSender.describeError()))
+		if waited := t.measureDuration(timerKey{kind: timerUnsealedPromote, value: uint64(epoch)}); t.discountStall(
+			waited) >= extendedStallTimeout {
+			t.forceRollback(epoch, fmt.Sprintf("cluster %s did not execute the promote in %s%s", t.source.Name,
+				roundDuration(waited), t.transitionSender.describeError()))
 		}
 		return
 	}
@@ -149,11 +161,13 @@ func (t *tick) recoverRollback() {
 		return
 	}
 	stall := t.source.getContactAge()
-	if waited := t.measureDuration(timerKey{kind: timerPendingRollback, value: uint64(syncEpoch)}); t.target.hasQuorum() || waited >= extendedStallTimeout {
+	if waited := t.measureDuration(timerKey{kind: timerPendingRollback,
+		value: uint64(syncEpoch)}); t.target.hasQuorum() || waited >= extendedStallTimeout {
 		stall = max(stall, waited)
 	}
 	if t.isOverdue(timerOverdueRollback, stall) {
-		t.forceRollback(syncEpoch, fmt.Sprintf("the rollback made no progress for %s%s", roundDuration(stall), t.transitionSender.describeError()))
+		t.forceRollback(syncEpoch, fmt.Sprintf("the rollback made no progress for %s%s", roundDuration(stall),
+			t.transitionSender.describeError()))
 	}
 }
 
@@ -162,14 +176,16 @@ func (t *tick) recoverSyncMode() {
 	canForce := t.canForceRollback(epoch)
 	if !t.target.isHealthy() {
 		if age := t.source.getContactAge(); canForce && t.isOverdue(timerOverdueTarget, age) {
-			t.forceRollback(epoch, fmt.Sprintf("cluster %s has not answered %s for %s", t.target.Name, t.source.Name, roundDuration(age)))
+			t.forceRollback(epoch,
+				fmt.Sprintf("cluster %s has not answered %s for %s", t.target.Name, t.source.Name, roundDuration(age)))
 		}
 		return
 	}
 	if t.checkPrimary() != nil {
 		// It restarted, perhaps on empty or old disks, and answers the source's probes although it serves nothing.
 		if t.hasLasted(timerKey{kind: timerUnusableTarget}, canForce, confirmationPeriod) {
-			t.forceRollback(epoch, fmt.Sprintf("cluster %s is %s at epoch %d, expected the primary of epoch %d", t.target.Name, describePhase(t.target.latest), t.target.getEpoch(), epoch))
+			t.forceRollback(epoch, fmt.Sprintf("cluster %s is %s at epoch %d, expected the primary of epoch %d",
+				t.target.Name, describePhase(t.target.latest), t.target.getEpoch(), epoch))
 		}
 		return
 	}
@@ -177,19 +193,23 @@ func (t *tick) recoverSyncMode() {
 	stall := max(t.target.getContactAge(), t.target.getLag())
 	if writeStall := t.measureWriteStall(t.target); writeStall > stall && stall < StallTimeout && canForce &&
 		(!t.isTargetOverloaded() || writeStall >= overloadStallTimeout) {
-		t.forceRollback(epoch, fmt.Sprintf("cluster %s has completed no write for %s", t.target.Name, roundDuration(writeStall)))
+		t.forceRollback(epoch,
+			fmt.Sprintf("cluster %s has completed no write for %s", t.target.Name, roundDuration(writeStall)))
 		return
 	}
 	if !t.isOverdue(timerOverdueConfirmations, stall) {
 		if canForce && t.isSourceNeeded() && t.isSourceCutOff() {
-			t.forceRollback(epoch, fmt.Sprintf("cluster %s has not reached %s for %s, and is still needed", t.source.Name, t.target.Name, roundDuration(t.source.getContactAge())))
+			t.forceRollback(epoch, fmt.Sprintf("cluster %s has not reached %s for %s, and is still needed",
+				t.source.Name, t.target.Name, roundDuration(t.source.getContactAge())))
 		}
 		return
 	}
 	reason := fmt.Sprintf("cluster %s has confirmed nothing for %s", t.source.Name, roundDuration(stall))
 	operation := t.record.Operation
-	isRollingBack := operation != nil && operation.Step.getPriority() >= Step{Action: ActionRollback, Group: plan.AllGroups}.getPriority()
-	// While the link works, the source is slow and not cut off. It forwards its clients' requests, and could not take over the others.
+	isRollingBack := operation != nil &&
+		operation.Step.getPriority() >= Step{Action: ActionRollback, Group: plan.AllGroups}.getPriority()
+	// While the link works, the source is slow and not cut off. It forwards its clients' requests, and could not take
+	// over the others.
 	isSourceSlow := max(t.source.getContactAge(), t.target.getContactAge()) < stall/2
 	if canForce && !isSourceSlow && (isRollingBack || t.isSourceNeeded()) {
 		t.forceRollback(epoch, reason+", and is healthy and still needed")
@@ -198,10 +218,11 @@ func (t *tick) recoverSyncMode() {
 	t.detachSource(reason)
 }
 
-// isSourceCutOff reports whether the source's own calls to the target are overdue. It then serves no client, even if it confirms every change.
-// While a bridge answers it, the cause may be load.
+// isSourceCutOff reports whether the source's own calls to the target are overdue. It then serves no client, even if it
+// confirms every change. While a bridge answers it, the cause may be load.
 func (t *tick) isSourceCutOff() bool {
-	if silence := t.source.getRelaySilence(); silence >= replication.DelayFactor*t.source.getDelay() && t.isOverdue(timerOverdueRelays, silence) {
+	if idleTime := t.source.getRelayIdleTime(); idleTime >= replication.DelayFactor*t.source.getDelay() &&
+		t.isOverdue(timerOverdueRelays, idleTime) {
 		return true
 	}
 	age := t.discountBulkWrite(t.source.getContactAge())
@@ -215,13 +236,15 @@ func (t *tick) detachSource(reason string) {
 	}
 	t.next.LastRecovery = fmt.Sprintf("detach at epoch %d: %s", t.next.Transition.To.Epoch, reason)
 	if operation := t.record.Operation; operation != nil && operation.Step.Action == ActionRun {
-		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%s; cluster %s accepts writes alone, and rollback is unavailable until %s follows again; next: %s",
-			t.next.LastRecovery, t.target.Name, t.source.Name, commandStatus))
+		t.endOperation(OutcomeInterrupted,
+			fmt.Sprintf("%s; cluster %s accepts writes alone, "+
+				"and rollback is unavailable until %s follows again; next: %s",
+				t.next.LastRecovery, t.target.Name, t.source.Name, commandStatus))
 	}
 }
 
 // canForceRollback reports whether the source holds every write acknowledged up to and in syncEpoch.
-func (f *siteFacts) canForceRollback(syncEpoch replication.Epoch) bool {
+func (f *observedSite) canForceRollback(syncEpoch replication.Epoch) bool {
 	return f.source.isHealthy() && f.source.latest.Control.IsUsable() && !f.isForeign(f.source, f.source.latest) &&
 		f.source.getEpoch() >= syncEpoch && !f.source.isRewound
 }
@@ -231,10 +254,12 @@ func (t *tick) forceRollback(syncEpoch replication.Epoch, reason string) {
 	t.recordRecovery(t.source, reason)
 }
 
-// recordRecovery describes the decided transition, which gives authority to primary, and ends a step that it contradicts.
-func (t *tick) recordRecovery(primary *clusterFacts, reason string) {
+// recordRecovery describes the decided transition, which gives authority to primary, and ends a step that it
+// contradicts.
+func (t *tick) recordRecovery(primary *observedCluster, reason string) {
 	t.next.LastRecovery = fmt.Sprintf("%s at epoch %d: %s", t.next.Transition.Kind, t.next.Transition.To.Epoch, reason)
 	if operation := t.record.Operation; operation != nil && operation.Step.isForward() {
-		t.endOperation(OutcomeInterrupted, fmt.Sprintf("%s; writes go to cluster %s; next: %s", t.next.LastRecovery, primary.Name, commandStatus))
+		t.endOperation(OutcomeInterrupted,
+			fmt.Sprintf("%s; writes go to cluster %s; next: %s", t.next.LastRecovery, primary.Name, commandStatus))
 	}
 }

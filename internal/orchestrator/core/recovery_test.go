@@ -16,7 +16,8 @@ func (s *simulation) expectWritesResume(limit time.Duration) {
 	s.t.Helper()
 	s.runFor(limit + time.Second)
 	if gap := max(s.longestWriteGap, s.now.Sub(s.lastAcknowledged)); gap > limit {
-		s.t.Fatalf("no write was acknowledged for %s of simulated time, expected at most %s; transitions: %v", gap, limit, s.listTransitions())
+		s.t.Fatalf("no write was acknowledged for %s of simulated time, expected at most %s; transitions: %v", gap,
+			limit, s.listTransitions())
 	}
 	s.checkWrites()
 }
@@ -29,22 +30,39 @@ func TestRecoveryInSyncMode(t *testing.T) {
 		expected string
 		limit    time.Duration
 	}{
-		{"target destroyed", "move all", func(s *simulation) { s.target.down = true; s.target.eraseDisks() }, "forced_rollback", writeGapLimit},
-		{"target refuses connections", "move all", func(s *simulation) { s.target.down, s.target.pollErr = true, syscall.ECONNREFUSED }, "forced_rollback", 600 * time.Millisecond},
-		{"target restarts empty at once", "move all", func(s *simulation) { s.target.eraseDisks() }, "forced_rollback", writeGapLimit},
-		{"target loses its quorum", "move all", func(s *simulation) { s.target.deadNodeCount = 3 }, "forced_rollback", writeGapLimit},
+		{"target destroyed", "move all", func(s *simulation) {
+			s.target.down = true
+			s.target.eraseDisks()
+		}, "forced_rollback", writeGapLimit},
+		{"target refuses connections", "move all", func(s *simulation) {
+			s.target.down, s.target.pollErr = true, syscall.ECONNREFUSED
+		}, "forced_rollback", 600 * time.Millisecond},
+		{"target restarts empty at once", "move all", func(s *simulation) {
+			s.target.eraseDisks()
+		}, "forced_rollback", writeGapLimit},
+		{"target loses its quorum", "move all", func(s *simulation) {
+			s.target.deadNodeCount = 3
+		}, "forced_rollback", writeGapLimit},
 		{"target destroyed with the orchestrator's leader", "move all", func(s *simulation) {
 			s.target.down, s.frozen = true, true
 			s.runFor(800 * time.Millisecond)
 			s.frozen = false
 			s.replaceLeader()
 		}, "forced_rollback", writeGapLimit},
-		{"target never elects", "move all", func(s *simulation) { s.target.startElection(s.now.Add(time.Hour)) }, "forced_rollback", 3300 * time.Millisecond},
-		{"target hangs", "move all", func(s *simulation) { s.target.hung, s.target.writeLatency = true, time.Minute }, "forced_rollback", 3300 * time.Millisecond},
+		{"target never elects", "move all", func(s *simulation) {
+			s.target.startElection(s.now.Add(time.Hour))
+		}, "forced_rollback", 3300 * time.Millisecond},
+		{"target hangs", "move all", func(s *simulation) {
+			s.target.hung, s.target.writeLatency = true, time.Minute
+		}, "forced_rollback", 3300 * time.Millisecond},
 		{"source lost", "move routing", func(s *simulation) { s.source.down = true }, "detach", writeGapLimit},
-		{"source diverged", "move routing", func(s *simulation) { s.source.control.Phase = replication.PhaseDiverged }, "detach", writeGapLimit},
+		{"source diverged", "move routing", func(s *simulation) {
+			s.source.control.Phase = replication.PhaseDiverged
+		}, "detach", writeGapLimit},
 		{"link down and source unused", "move all", func(s *simulation) { s.linkDown = true }, "detach", writeGapLimit},
-		{"link down and source used", "move routing", func(s *simulation) { s.linkDown = true }, "forced_rollback", 850 * time.Millisecond},
+		{"link down and source used", "move routing", func(s *simulation) {
+			s.linkDown = true
+		}, "forced_rollback", 850 * time.Millisecond},
 		{"link down and an etcd client", "move all", func(s *simulation) {
 			s.linkDown, s.source.unmanagedClients = true, []string{"127.0.0.1:5555"}
 		}, "forced_rollback", writeGapLimit},
@@ -56,7 +74,8 @@ func TestRecoveryInSyncMode(t *testing.T) {
 			s.runFor(time.Second)
 			test.inject(s)
 			s.expectWritesResume(test.limit)
-			if transitions := strings.Join(s.listTransitions(), " "); !strings.HasPrefix(transitions, "attach promote "+test.expected) {
+			if transitions := strings.Join(s.listTransitions(), " "); !strings.HasPrefix(transitions,
+				"attach promote "+test.expected) {
 				t.Fatalf("transitions are %q, expected %s after the promote", transitions, test.expected)
 			}
 		})
@@ -65,11 +84,17 @@ func TestRecoveryInSyncMode(t *testing.T) {
 
 func TestNoRecoveryWithoutAStall(t *testing.T) {
 	for name, inject := range map[string]func(*simulation){
-		"slow target election":                 func(s *simulation) { s.target.startElection(s.now.Add(1800 * time.Millisecond)) },
-		"slow source election":                 func(s *simulation) { s.source.startElection(s.now.Add(1800 * time.Millisecond)) },
-		"target hidden":                        func(s *simulation) { s.target.hidden = true },
-		"target refuses only the orchestrator": func(s *simulation) { s.target.hidden, s.target.pollErr = true, syscall.ECONNREFUSED },
-		"source hidden":                        func(s *simulation) { s.source.hidden = true },
+		"slow target election": func(s *simulation) {
+			s.target.startElection(s.now.Add(1800 * time.Millisecond))
+		},
+		"slow source election": func(s *simulation) {
+			s.source.startElection(s.now.Add(1800 * time.Millisecond))
+		},
+		"target hidden": func(s *simulation) { s.target.hidden = true },
+		"target refuses only the orchestrator": func(s *simulation) {
+			s.target.hidden, s.target.pollErr = true, syscall.ECONNREFUSED
+		},
+		"source hidden": func(s *simulation) { s.source.hidden = true },
 		"orchestrator isolated": func(s *simulation) {
 			s.source.hidden, s.target.hidden = true, true
 			s.runFor(10 * time.Second)
@@ -155,7 +180,9 @@ func TestNoForcedRollbackBeforeTheSourceAppliesAReattach(t *testing.T) {
 	s.runFor(3 * time.Second)
 	s.source.down = false
 	s.injectAfter("reattach", func() { s.mirrorStalled = true })
-	s.runUntil("the reattach is applied", func() bool { return s.getRecord().Transition.Kind == replication.Reattach && s.getRecord().Applied })
+	s.runUntil("the reattach is applied", func() bool {
+		return s.getRecord().Transition.Kind == replication.Reattach && s.getRecord().Applied
+	})
 	s.target.down = true
 	s.runFor(10 * time.Second)
 	s.expectOutcome(s.submitStep("rollback all"), OutcomeRefused, "expected ready at epoch 5")
@@ -219,7 +246,7 @@ func TestGroupRollsBackFromADeadTarget(t *testing.T) {
 	}
 }
 
-func TestEmptyLogAdoptsTheClusters(t *testing.T) {
+func TestEmptyLogReconcilesTheClusters(t *testing.T) {
 	s := newSimulation(t, 1)
 	for _, step := range []string{"seed", "move all", "promote", "rollback all", "run", "retire", "retire"} {
 		s.eraseLog()
@@ -229,7 +256,7 @@ func TestEmptyLogAdoptsTheClusters(t *testing.T) {
 	s.checkWrites()
 }
 
-func TestEmptyLogDoesNotAdoptOneSideOfSyncMode(t *testing.T) {
+func TestEmptyLogDoesNotReconcileOneSideOfSyncMode(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runSteps("run")
 	s.linkDown = true
@@ -265,7 +292,8 @@ func TestHeldStepKeepsNoSourceDetached(t *testing.T) {
 		if record := s.getRecord(); record.Transition.Kind != replication.Reattach || !record.Applied {
 			t.Errorf("%+v: the last transition is %+v, expected an applied reattach", test, record.Transition)
 		}
-		if s.runSteps("resume"); test.step == "retire" {
+		s.runSteps("resume")
+		if test.step == "retire" {
 			s.expectOutcome(id, OutcomeDone)
 		}
 	}

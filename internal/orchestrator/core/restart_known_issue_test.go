@@ -10,7 +10,8 @@ import (
 func TestKnownIssueRestartedOrchestratorForcesNoRollback(t *testing.T) {
 	hasRolledBack := func(isRestarted bool) bool {
 		s := startSyncModeWithSourceClients(t)
-		if s.target.down = true; isRestarted {
+		s.target.down = true
+		if isRestarted {
 			s.restoreLog(s.state)
 		}
 		s.runFor(time.Minute)

@@ -14,15 +14,18 @@ func TestStatusNamesTheOverrideForALostAsyncPrimary(t *testing.T) {
 	s.runSteps("seed")
 	s.source.down = true
 	s.runFor(2 * time.Second)
-	if next := s.describeSite().Next; !strings.HasPrefix(next, "bring back cluster old") || !strings.Contains(next, "cutover recover --primary new") {
+	if next := s.describeSite().Next; !strings.HasPrefix(next, "bring back cluster old") ||
+		!strings.Contains(next, "cutover recover --primary new") {
 		t.Errorf("next is %q, expected the repair and then the override", next)
 	}
 }
 
 func TestStatusShowsThePhaseOfARestartedCluster(t *testing.T) {
 	for expected, modifyStatus := range map[string]func(*replication.Status){
-		"unproven":   func(status *replication.Status) { status.Control.Restart.ID = 1 },
-		"recovering": func(status *replication.Status) { status.Recovering, status.Control = true, replication.Control{} },
+		"unproven": func(status *replication.Status) { status.Control.Restart.ID = 1 },
+		"recovering": func(status *replication.Status) {
+			status.Recovering, status.Control = true, replication.Control{}
+		},
 	} {
 		s := newSimulation(t, 1)
 		s.source.modifyStatus = modifyStatus
@@ -32,7 +35,7 @@ func TestStatusShowsThePhaseOfARestartedCluster(t *testing.T) {
 	}
 }
 
-func TestRestoredLogDoesNotAdoptALaterMigration(t *testing.T) {
+func TestRestoredLogDoesNotReconcileALaterMigration(t *testing.T) {
 	for name, later := range map[string]replication.Configuration{
 		"seeding a third cluster": {Epoch: 5, Primary: "new", Mode: replication.ModeAsync},
 		"following that cluster":  {Epoch: 6, Primary: "third", Mode: replication.ModeSync},
@@ -43,16 +46,19 @@ func TestRestoredLogDoesNotAdoptALaterMigration(t *testing.T) {
 		s.runSteps("retire")
 		s.target.modifyStatus = func(status *replication.Status) {
 			status.Control.Configuration = later
-			status.Control.Link.State, status.Control.Link.Members = replication.LinkFollowing, []replication.Member{{Name: "new"}, {Name: "third"}}
+			status.Control.Link.State, status.Control.Link.Members = replication.LinkFollowing,
+				[]replication.Member{{Name: "new"}, {Name: "third"}}
 		}
 		s.runFor(time.Second)
 		s.state = backup.applyRestart(false)
 		s.replaceLeader()
 		s.runFor(5 * time.Second)
-		if record := s.getRecord(); record.Transition != backup.Sites[s.Name].Record.Transition || !record.IsUnproven {
+		if record := s.getRecord(); record.Transition != backup.Sites[s.Name].Record.Transition ||
+			!record.IsUnverified {
 			t.Errorf("%s: the record is %+v, expected it to stay unproven and unchanged", name, record)
 		}
-		if alerts := s.describeSite().Alerts; len(alerts) == 0 || !strings.Contains(alerts[0].Message, "later migration") {
+		if alerts := s.describeSite().Alerts; len(alerts) == 0 ||
+			!strings.Contains(alerts[0].Message, "later migration") {
 			t.Errorf("%s: the alerts are %+v, expected the first to name the later migration", name, alerts)
 		}
 	}
@@ -90,7 +96,8 @@ func TestPreflightWarnsThatASeedErasesAnEarlierCopy(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runSteps("seed", "cancel")
 	s.runFor(time.Second)
-	if report := fmt.Sprint(RunPreflight(s.Site, s.plan.Settings, s.views, Step{Action: ActionPreflight})); !strings.Contains(report, "warning a seed erases") {
+	if report := fmt.Sprint(RunPreflight(s.Site, s.plan.Settings, s.views,
+		Step{Action: ActionPreflight})); !strings.Contains(report, "warning a seed erases") {
 		t.Errorf("report is %s, expected a warning about the target's copy", report)
 	}
 }

@@ -11,15 +11,15 @@ import (
 // That ends the migration: a restored source can be seeded from again, and a restored target counts as retired.
 
 // isRestored reports whether the cluster is the primary that a restore has made, and has had no standby since.
-func (c *clusterFacts) isRestored() bool {
+func (c *observedCluster) isRestored() bool {
 	control := &c.latest.Control
 	return control.Restore.UnixMicroseconds != 0 && control.ClaimsAuthority(c.Name) &&
 		control.Configuration.Mode == replication.ModeStandalone && len(control.Link.Members) == 0
 }
 
-// findUnadoptedRestore returns the cluster whose restore follows the decided epoch, or nil.
-func (f *siteFacts) findUnadoptedRestore() *clusterFacts {
-	for _, cluster := range []*clusterFacts{f.source, f.target} {
+// findUnreconciledRestore returns the cluster whose restore follows the decided epoch, or nil.
+func (f *observedSite) findUnreconciledRestore() *observedCluster {
+	for _, cluster := range []*observedCluster{f.source, f.target} {
 		isNewest := cluster.getEpoch() > max(f.record.Transition.To.Epoch, f.getOtherCluster(cluster).getEpoch())
 		if isNewest && cluster.isRestored() && !f.isForeign(cluster, cluster.latest) {
 			return cluster
@@ -30,8 +30,8 @@ func (f *siteFacts) findUnadoptedRestore() *clusterFacts {
 
 // findSoleRestoredCopy returns the cluster whose restore follows the decided epoch if the other one is empty, or nil.
 // The site then has no other keyspace, so the new id that a snapshot of stock etcd gets replaces the recorded one.
-func (f *siteFacts) findSoleRestoredCopy() *clusterFacts {
-	for _, cluster := range []*clusterFacts{f.source, f.target} {
+func (f *observedSite) findSoleRestoredCopy() *observedCluster {
+	for _, cluster := range []*observedCluster{f.source, f.target} {
 		other := f.getOtherCluster(cluster)
 		isOtherEmpty := other.isHealthy() && other.getPhase() == replication.PhaseEmpty
 		if isOtherEmpty && f.record.Keyspace != 0 && cluster.isRestored() &&
@@ -44,7 +44,7 @@ func (f *siteFacts) findSoleRestoredCopy() *clusterFacts {
 
 // isMigratingSinceRestore reports whether a restored source has been linked to the target since the decided epoch.
 // After a retire that shows an old log, and no next migration.
-func (f *siteFacts) isMigratingSinceRestore() bool {
+func (f *observedSite) isMigratingSinceRestore() bool {
 	control, members := &f.source.latest.Control, f.source.getLink().Members
 	hasPlannedRoles := len(members) == 2 && members[RoleSource].Name == f.source.Name &&
 		members[RoleTarget].Name == f.target.Name
@@ -54,16 +54,16 @@ func (f *siteFacts) isMigratingSinceRestore() bool {
 
 // precedesRestore reports whether cluster could still serve a history that the primary's restore has ended.
 // Once it is fenced, it is quarantined if it holds more than the backup.
-func (f *siteFacts) precedesRestore(cluster *clusterFacts) bool {
-	return cluster == f.standby && f.primary.isRestored() && !f.needsAdoption() &&
+func (f *observedSite) precedesRestore(cluster *observedCluster) bool {
+	return cluster == f.standby && f.primary.isRestored() && !f.needsReconciliation() &&
 		cluster.getPhase() == replication.PhaseReady &&
 		!f.isForeign(cluster, cluster.latest) && cluster.getEpoch() < f.configuration.Epoch
 }
 
-// recordRestore describes the restore of cluster in the adoption that t has decided, and ends the step that it has
-// overtaken.
-func (t *tick) recordRestore(cluster *clusterFacts) {
-	t.decide(DecisionAdopt, "cluster %s %s", cluster.Name, DescribeRestore(cluster.latest.Control.Restore))
+// recordRestore describes the restore of cluster in the reconciliation that t has decided, and ends the step that it
+// has overtaken.
+func (t *tick) recordRestore(cluster *observedCluster) {
+	t.decide(DecisionReconcile, "cluster %s %s", cluster.Name, DescribeRestore(cluster.latest.Control.Restore))
 	t.next.LastRecovery = fmt.Sprintf("restore at epoch %d: %s", cluster.getEpoch(), t.decision.Reason)
 	t.next.PendingGroupBake, t.next.LacksBaseline = nil, false
 	t.clearPendingBake("")

@@ -17,13 +17,15 @@ func TestStandaloneOverrideRefusesAnEarlierPlan(t *testing.T) {
 	control.Configuration = replication.Configuration{Epoch: 6, Primary: "third", Mode: replication.ModeSync}
 	s.pollNodes(s.now, 0, true)
 	for _, cluster := range []*fakeCluster{s.source, s.target} {
-		if _, err := s.overrideStandalone(cluster.Name, ""); err == nil || !strings.Contains(err.Error(), "later migration") {
-			t.Errorf("the override of cluster %s returned %v, expected a refusal that names the later migration", cluster.Name, err)
+		if _, err := s.overrideStandalone(cluster.Name, ""); err == nil ||
+			!strings.Contains(err.Error(), "later migration") {
+			t.Errorf("the override of cluster %s returned %v, expected a refusal that names the later migration",
+				cluster.Name, err)
 		}
 	}
 }
 
-func TestEarlierInstanceIsAdoptedOnlyAtTheSeededEndpoints(t *testing.T) {
+func TestEarlierInstanceIsReconciledOnlyAtTheSeededEndpoints(t *testing.T) {
 	for _, hasOtherEndpoints := range []bool{false, true} {
 		s := newSimulation(t, 1)
 		s.runSteps("run")
@@ -31,7 +33,9 @@ func TestEarlierInstanceIsAdoptedOnlyAtTheSeededEndpoints(t *testing.T) {
 		backup.log = slices.Clone(backup.log)
 		s.source.eraseDisks()
 		s.source.instance++
-		s.runUntil("the source is reattached", func() bool { return s.source.control.Configuration.Mode == replication.ModeSync })
+		s.runUntil("the source is reattached", func() bool {
+			return s.source.control.Configuration.Mode == replication.ModeSync
+		})
 		s.runFor(time.Second)
 		*s.source, s.views = backup, Observation{}
 		s.restoreLog(s.state)
@@ -40,8 +44,9 @@ func TestEarlierInstanceIsAdoptedOnlyAtTheSeededEndpoints(t *testing.T) {
 			s.submitStep("resume")
 		}
 		s.runFor(5 * time.Second)
-		if isUnproven := s.getRecord().IsUnproven; isUnproven != hasOtherEndpoints {
-			t.Errorf("with hasOtherEndpoints %t, IsUnproven is %t, expected the same", hasOtherEndpoints, isUnproven)
+		if isUnverified := s.getRecord().IsUnverified; isUnverified != hasOtherEndpoints {
+			t.Errorf("with hasOtherEndpoints %t, IsUnverified is %t, expected the same", hasOtherEndpoints,
+				isUnverified)
 		}
 	}
 }
@@ -61,7 +66,8 @@ func TestStaleNodeDoesNotHideARestoredQuorum(t *testing.T) {
 		}
 		s.runFor(replication.StandaloneResumeDelay)
 		if control := s.source.control; control.Phase != replication.PhaseFenced || control.LaterEpoch != 4 {
-			t.Errorf("with termIncrement %d, the source is %s with later epoch %d, expected fenced with 4", termIncrement, control.Phase, control.LaterEpoch)
+			t.Errorf("with termIncrement %d, the source is %s with later epoch %d, expected fenced with 4",
+				termIncrement, control.Phase, control.LaterEpoch)
 		}
 	}
 }
@@ -85,7 +91,8 @@ func TestAbsentNodeDoesNotHideADiskStall(t *testing.T) {
 	for _, isDown := range []bool{true, false} {
 		s := startSyncModeWithSourceClients(t)
 		stalledAt := s.now
-		if s.target.hung = true; isDown {
+		s.target.hung = true
+		if isDown {
 			s.target.deadNodeCount = 1
 		}
 		s.target.modifyStatus = func(status *replication.Status) {
@@ -113,9 +120,10 @@ func TestOverrideAcceptsASourceFromBeforeThePreviousRetire(t *testing.T) {
 		if _, err := s.overrideStandalone(s.source.Name, "other"); (err == nil) != isLinkTarget {
 			t.Errorf("with isLinkTarget %t, the override returned %v", isLinkTarget, err)
 		}
-		failed := newSiteFacts(s.Site, s.plan.Settings, Record{}, s.views).checkAdoption()
+		failed := newObservedSite(s.Site, s.plan.Settings, Record{}, s.views).checkReconciliation()
 		if failed == nil || strings.Contains(failed.next, "recover --primary old") != isLinkTarget {
-			t.Errorf("with isLinkTarget %t, checkAdoption returned %+v, expected a refusal that names only an accepted override", isLinkTarget, failed)
+			t.Errorf("with isLinkTarget %t, checkReconciliation returned %+v, expected a refusal that names only an "+
+				"accepted override", isLinkTarget, failed)
 		}
 		slices.Reverse(control.Link.Members)
 	}
@@ -128,7 +136,8 @@ func TestStandaloneOverrideRefusesAnEarlierPlanWithReusedNames(t *testing.T) {
 	control.Phase, control.LaterEpoch = replication.PhaseFenced, 7
 	control.Configuration = replication.Configuration{Epoch: 6, Primary: s.source.Name, Mode: replication.ModeSync}
 	s.pollNodes(s.now, 0, true)
-	if _, err := s.overrideStandalone(s.target.Name, ""); err == nil || !strings.Contains(err.Error(), "another migration") {
+	if _, err := s.overrideStandalone(s.target.Name, ""); err == nil ||
+		!strings.Contains(err.Error(), "another migration") {
 		t.Errorf("the override returned %v, expected a refusal that names the other migration", err)
 	}
 }
@@ -139,7 +148,9 @@ func TestOrchestratorThatRestartsDuringATakeoverFencesTheFormerPrimary(t *testin
 	s.source.hidden, s.linkDown = true, true
 	s.runFor(2 * time.Second)
 	id := s.submitStep("recover --primary new --destroyed old")
-	s.runUntil("the takeover is decided", func() bool { return s.getRecord().Transition.Kind == replication.Takeover && !s.getRecord().Applied })
+	s.runUntil("the takeover is decided", func() bool {
+		return s.getRecord().Transition.Kind == replication.Takeover && !s.getRecord().Applied
+	})
 	pending := s.state
 	s.expectOutcome(id, OutcomeDone)
 	s.source.hidden, s.target.hidden, s.views = false, true, Observation{}
@@ -160,7 +171,7 @@ func TestNewLogDoesNotSuggestAnInitBesideARestoredTarget(t *testing.T) {
 }
 
 // A snapshot of stock etcd has no keyspace id, so its restore draws one.
-func TestRestoreWithANewKeyspaceIsAdoptedBesideAnEmptyCluster(t *testing.T) {
+func TestRestoreWithANewKeyspaceIsReconciledBesideAnEmptyCluster(t *testing.T) {
 	for _, step := range []string{"seed", "run", "run --retire"} {
 		for _, isTarget := range []bool{false, true} {
 			s := newSimulation(t, 1)
@@ -171,20 +182,24 @@ func TestRestoreWithANewKeyspaceIsAdoptedBesideAnEmptyCluster(t *testing.T) {
 			}
 			restored.eraseDisks()
 			restored.control = replication.Control{
-				Phase: replication.PhaseReady, Configuration: replication.Configuration{Epoch: 101, Primary: restored.Name},
-				Link: replication.Link{SeedID: 50, Keyspace: keyspace}, Restore: replication.RestoreRecord{UnixMicroseconds: 1},
+				Phase:         replication.PhaseReady,
+				Configuration: replication.Configuration{Epoch: 101, Primary: restored.Name},
+				Link:          replication.Link{SeedID: 50, Keyspace: keyspace},
+				Restore:       replication.RestoreRecord{UnixMicroseconds: 1},
 			}
 			other.down = true
 			s.runFor(2 * time.Second)
 			if s.getRecord().Keyspace == keyspace {
-				t.Errorf("after %q, keyspace %d was adopted while cluster %s may hold the site's", step, keyspace, other.Name)
+				t.Errorf("after %q, keyspace %d was reconciled while cluster %s may hold the site's", step, keyspace,
+					other.Name)
 			}
 			other.eraseDisks()
 			other.down = false
 			s.runFor(2 * time.Second)
-			if record := s.getRecord(); record.Keyspace != keyspace || record.Transition.To != restored.control.Configuration {
-				t.Errorf("after %q and a restore of cluster %s, the record has keyspace %d and %+v", step, restored.Name,
-					record.Keyspace, record.Transition.To)
+			if record := s.getRecord(); record.Keyspace != keyspace ||
+				record.Transition.To != restored.control.Configuration {
+				t.Errorf("after %q and a restore of cluster %s, the record has keyspace %d and %+v", step,
+					restored.Name, record.Keyspace, record.Transition.To)
 			} else if !isTarget {
 				s.runSteps("run")
 			}

@@ -36,7 +36,7 @@ func TestRestoredLogLearnsThePlannedModeFromTheClusters(t *testing.T) {
 			s.runFor(5 * time.Second)
 			s.plan.AsyncReverseMirror = expected == replication.ModeAsync
 			s.runSteps(step)
-			// The second restore meets the stamp of the first one's adoption.
+			// The second restore meets the step summary of the first one's reconciliation.
 			for range 2 {
 				s.runFor(time.Second)
 				s.restoreLog(backup)

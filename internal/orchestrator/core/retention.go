@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	// defaultRetentionTime of writes raise the default limit on retained changes. That outlasts a seed of 11 GiB at the assumed rate.
+	// defaultRetentionTime of writes raise the default limit on retained changes. That outlasts a seed of 11 GiB at the
+	// assumed rate.
 	defaultRetentionTime = 5 * time.Minute
 	// assumedSeedBytesPerSecond is what a link of 1 Gbit/s carries to each of three nodes, as one bridge's does.
 	assumedSeedBytesPerSecond = 40 << 20
@@ -44,7 +45,10 @@ func forecastRetention(primary *replication.Status, plannedBytes int64) retentio
 		const maxSeconds = 1e9
 		return time.Duration(min(float64(byteCount)/float64(bytesPerSecond), maxSeconds) * float64(time.Second))
 	}
-	forecast := retentionForecast{limitBytes: getLinkRetentionBytes(primary, plannedBytes), seedDuration: divide(primary.DataBytes, assumedSeedBytesPerSecond)}
+	forecast := retentionForecast{
+		limitBytes:   getLinkRetentionBytes(primary, plannedBytes),
+		seedDuration: divide(primary.DataBytes, assumedSeedBytesPerSecond),
+	}
 	if limit := primary.Retention.NodeLimitBytes; limit > 0 && limit < forecast.limitBytes {
 		forecast.limitBytes, forecast.isLimitedByMemory = limit, true
 	}

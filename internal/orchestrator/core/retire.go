@@ -2,6 +2,7 @@ package core
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,6 +21,10 @@ const (
 )
 
 func (t *tick) runRetire() {
+	if t.isRetired() && !t.capabilities.ServesClients {
+		t.waitForFrozenSource()
+		return
+	}
 	if t.isRetired() {
 		t.waitForRetiredSource()
 		return
@@ -44,22 +49,17 @@ func (t *tick) runRetire() {
 	t.startTransition(gate, replication.Retire, t.target, replication.ModeStandalone)
 }
 
-// waitForRetiredSource ends a retire when the source has recorded it, and clients have closed their idle sessions there.
+// waitForRetiredSource ends a retire when the source has recorded it, and clients have closed their idle sessions
+// there.
 func (t *tick) waitForRetiredSource() {
 	idleCount := t.source.countIdleSessions()
 	forwardingCount, readyCount := t.countForwardingNodes()
 	switch {
-	case t.waitForCleanup():
-	case !t.capabilities.ServesClients && t.target.Version != codec.Etcd:
-		t.finishTask("cluster %s is retired; stop its nodes and the bridges; library clients may now use cluster %s; "+
-			"for etcd clients, replace each gateway by one whose plan has no source", t.source.Name, t.target.Name)
-	case !t.capabilities.ServesClients:
-		t.finishTask("cluster %s is retired; stop its nodes and the bridges; clients may now use cluster %s directly, "+
-			"and each gateway can stop once it has none", t.source.Name, t.target.Name)
 	case t.isWithin(t.getTaskTimer(timerRetireFence), t.isSourceUnawareOfRetire(), retireRecordTimeout):
 		t.reportActivity("waiting for cluster %s to record its retire", t.source.Name)
 	case t.isWithin(t.getTaskTimer(timerRetireForwarding), forwardingCount < readyCount, retireRecordTimeout):
-		t.reportActivity("waiting for %d nodes of cluster %s to forward their clients", readyCount-forwardingCount, t.source.Name)
+		t.reportActivity("waiting for %d nodes of cluster %s to forward their clients", readyCount-forwardingCount,
+			t.source.Name)
 	case t.isWithin(t.getTaskTimer(timerIdleSessions), idleCount > 0, idleCloseTimeout):
 		t.reportActivity("waiting for %d clients to close their idle sessions on cluster %s", idleCount, t.source.Name)
 	default:
@@ -67,15 +67,51 @@ func (t *tick) waitForRetiredSource() {
 	}
 }
 
+// waitForFrozenSource ends the retire of a source that clients can write to directly. It tells the operator to stop
+// that cluster only once it refuses writes, and holds none that the target lacks.
+func (t *tick) waitForFrozenSource() {
+	source, freezeSender := t.source.latest.Adapter, &t.restartSenders[RoleSource]
+	isUnchecked := !source.IsFrozen || source.Strays.IsIncomplete
+	clients := fmt.Sprintf("clients may now use cluster %s directly, and each gateway can stop once it has none",
+		t.target.Name)
+	if t.target.Version != codec.Etcd {
+		clients = fmt.Sprintf("library clients may now use cluster %s; for etcd clients, replace each gateway by one "+
+			"whose plan has no source", t.target.Name)
+	}
+	switch {
+	case t.isWithin(t.getTaskTimer(timerRetireFence), isUnchecked, retireRecordTimeout):
+		// A source that is not healthy may only be electing a leader, so the wait continues.
+		if t.source.isHealthy() {
+			t.executeCommand(freezeSender, 0, repeatInterval, t.source, replication.Command{Freeze: t.getKeyspace()})
+		}
+		t.reportActivity("making cluster %s refuse writes%s", t.source.Name, freezeSender.describeError())
+	case t.waitForCleanup():
+	case source.Strays.First != 0:
+		t.finishTask("cluster %s is retired, but only it holds revisions %s, which bypassed the gateways (keys: %s); "+
+			"copy what is needed before you stop its nodes and the bridges; %s", t.source.Name,
+			RevisionRange{source.Strays.First, source.Strays.Last}, cmp.Or(formatList(source.Strays.Keys), "compacted"),
+			clients)
+	case isUnchecked:
+		t.finishTask(
+			"cluster %s is retired, but could not be checked for writes that bypassed the gateways; unless its "+
+				"data is lost, start it and repeat cutover retire; then stop its nodes and the bridges; %s",
+			t.source.Name,
+			clients)
+	default:
+		t.finishTask("cluster %s is retired, and refuses writes; stop its nodes and the bridges; %s", t.source.Name,
+			clients)
+	}
+}
+
 // isRetireWaitingForGateways reports whether the gateways are the last group on the source.
 // An operator who moved each group by name has not moved them.
-func (f *siteFacts) isRetireWaitingForGateways() bool {
-	return f.capabilities.ServesClients && len(f.site.ListGateways()) > 0 && f.primary == f.target && f.checkPrimary() == nil &&
-		!f.isRoutedTo(kv.GatewayGroup, f.target) &&
+func (f *observedSite) isRetireWaitingForGateways() bool {
+	return f.capabilities.ServesClients && len(f.site.ListGateways()) > 0 && f.primary == f.target &&
+		f.checkPrimary() == nil && !f.isRoutedTo(kv.GatewayGroup, f.target) &&
 		!slices.ContainsFunc(f.source.listActiveGroups(), func(group string) bool { return group != kv.GatewayGroup })
 }
 
-func (f *siteFacts) checkRetire() *refusal {
+func (f *observedSite) checkRetire() *refusal {
 	if f.primary == f.source {
 		return refusePermanently("cutover promote", "cluster %s is still the primary", f.source.Name)
 	}
@@ -93,5 +129,5 @@ func (f *siteFacts) checkRetire() *refusal {
 	if f.isMismatched() {
 		return f.checkVerified()
 	}
-	return cmp.Or(f.source.checkNodesObserved(), f.checkSourceIsNotSilent(), f.checkForwarding())
+	return cmp.Or(f.source.checkNodesObserved(), f.checkSourceIsNotUnresponsive(), f.checkForwarding())
 }

@@ -24,11 +24,11 @@ const (
 )
 
 // checkRollback is the gate of "rollback all". The step and the status both use it.
-func (f *siteFacts) checkRollback() *refusal {
+func (f *observedSite) checkRollback() *refusal {
 	epoch := f.configuration.Epoch
 	switch {
-	case f.needsAdoption() && f.checkAdoption() != nil:
-		return f.checkAdoption()
+	case f.needsReconciliation() && f.checkReconciliation() != nil:
+		return f.checkReconciliation()
 	case f.isRetired():
 		return f.checkNotRetired()
 	case f.primary == f.source && f.isTransitionPending(), f.isPending(replication.Promote):
@@ -39,18 +39,20 @@ func (f *siteFacts) checkRollback() *refusal {
 	case f.isDetached():
 		return f.checkReattach()
 	case f.source.isRewound:
-		return refuseTemporarily(commandStatus, "cluster %s is at sequence %d, but had acknowledged %d, so a rollback would lose writes",
+		return refuseTemporarily(commandStatus,
+			"cluster %s is at sequence %d, but had acknowledged %d, so a rollback would lose writes",
 			f.source.Name, f.source.latest.Position.Sequence, f.target.latest.Acknowledged.Sequence)
 	case !f.canForceRollback(epoch):
 		// Once a rollback is decided only the source can resume writes, so it must be able to.
-		return cmp.Or(f.source.checkHealth(), refuseTemporarily(commandStatus, "cluster %s is %s at epoch %d, expected ready at epoch %d",
-			f.source.Name, describePhase(f.source.latest), f.source.getEpoch(), epoch))
+		return cmp.Or(f.source.checkHealth(),
+			refuseTemporarily(commandStatus, "cluster %s is %s at epoch %d, expected ready at epoch %d",
+				f.source.Name, describePhase(f.source.latest), f.source.getEpoch(), epoch))
 	}
 	return nil
 }
 
 // checkReattach passes if a detached source can return to sync mode without the operator.
-func (f *siteFacts) checkReattach() *refusal {
+func (f *observedSite) checkReattach() *refusal {
 	failed := f.checkClusters()
 	if failed == nil {
 		failed = cmp.Or(f.checkQuarantine(), f.checkReseed(), f.checkContact())
@@ -59,17 +61,20 @@ func (f *siteFacts) checkReattach() *refusal {
 		failed = f.checkVerified()
 	}
 	if failed != nil {
-		failed.reason = fmt.Sprintf("the source is detached, so rollback is unavailable until cluster %s is reattached, and %s", f.source.Name, failed.reason)
+		failed.reason = fmt.Sprintf(
+			"the source is detached, so rollback is unavailable until cluster %s is reattached, and %s", f.source.Name,
+			failed.reason)
 	}
 	return failed
 }
 
-func (f *statusFacts) hasRunningStep() bool {
+func (f *observedStatus) hasRunningStep() bool {
 	return f.orchestrator.Orchestration != nil && f.orchestrator.Orchestration.Running != nil
 }
 
-// hasChangesToUndo reports whether "rollback all" would interrupt a step, or return write authority, a route or a client.
-func (f *statusFacts) hasChangesToUndo() bool {
+// hasChangesToUndo reports whether "rollback all" would interrupt a step, or return write authority, a route or a
+// client.
+func (f *observedStatus) hasChangesToUndo() bool {
 	isMoved := func(group string) bool {
 		return !f.isRoutedTo(group, f.source) || f.target.sumClients(group).ActiveCount > 0
 	}
@@ -78,7 +83,7 @@ func (f *statusFacts) hasChangesToUndo() bool {
 }
 
 // describeRollback returns the state, and the reason for RollbackDelayed or RollbackUnavailable.
-func (f *statusFacts) describeRollback() (state RollbackState, reason string) {
+func (f *observedStatus) describeRollback() (state RollbackState, reason string) {
 	switch failed := f.checkRollback(); {
 	case f.isRetired():
 		return RollbackUnavailable, "the source is retired"

@@ -9,10 +9,11 @@ import (
 	"strings"
 )
 
-// Rollout says how a run spreads over its sites. It changes only the leader's decisions, never the effect of a log entry,
-// so a replica of v0.2.0 may ignore it: that replica runs the queued sites one at a time. See journal/fleet.md.
+// Rollout says how a run spreads over its sites. It changes only the leader's decisions, never the effect of a log
+// entry, so a replica of v0.2.0 may ignore it: that replica runs the queued sites one at a time. See journal/fleet.md.
 type Rollout struct {
-	// WaveSizes holds the site count of each leading wave. The other sites form the last wave. The first wave is the canary.
+	// WaveSizes holds the site count of each leading wave. The other sites form the last wave. The first wave is the
+	// canary.
 	WaveSizes []int `json:"wave_sizes"`
 	// Concurrency bounds the sites that run at once.
 	Concurrency int `json:"concurrency"`
@@ -70,7 +71,8 @@ func (r Rollout) GetWave(siteIndex int) (wave, firstIndex int) {
 	return len(r.WaveSizes) + 1, firstIndex
 }
 
-// MaySkip reports whether the run continues past an unreachable site in wave. A canary that was skipped would prove nothing.
+// MaySkip reports whether the run continues past an unreachable site in wave. A canary that was skipped would prove
+// nothing.
 func (r Rollout) MaySkip(wave int) bool { return r.SkipsUnreachable && wave > 1 }
 
 // Cause says why a site refused an operation without starting it.
@@ -95,7 +97,8 @@ func (o *Operation) joinRollout(submission Submission, index int) {
 	}
 }
 
-// findRolloutConflict says why submission is refused on all of its sites, or returns "". It would follow queued operations, which keep their own Rollout.
+// findRolloutConflict says why submission is refused on all of its sites, or returns "". It would follow queued
+// operations, which keep their own Rollout.
 func (s State) findRolloutConflict(submission Submission) string {
 	for _, name := range submission.Sites {
 		queued := s.Sites[name].Record.Operation
@@ -107,14 +110,17 @@ func (s State) findRolloutConflict(submission Submission) string {
 			options = queued.Rollout.String()
 		}
 		if options != submission.Rollout.String() {
-			return fmt.Sprintf("%q is already queued on site %s, with %s; nothing changed; next: repeat the command with those options to follow it", queued.Step, name, options)
+			return fmt.Sprintf(
+				"%q is already queued on site %s, with %s; nothing changed; next: repeat the command with those "+
+					"options to follow it", queued.Step, name, options)
 		}
 	}
 	return ""
 }
 
-// waitForEarlierSites starts a queued operation once every earlier wave has finished, and fewer than Concurrency earlier sites have not.
-// A finished site stays finished, so the bound holds although each site decides alone, and on a state that may be old.
+// waitForEarlierSites starts a queued operation once every earlier wave has finished, and fewer than Concurrency
+// earlier sites have not. A finished site stays finished, so the bound holds although each site decides alone, and on a
+// state that may be old.
 func (t *tick) waitForEarlierSites() {
 	operation := t.next.Operation
 	var finished, unfinished []string
@@ -127,9 +133,11 @@ func (t *tick) waitForEarlierSites() {
 			unfinished = append(unfinished, name)
 		case progress.Outcome == OutcomeDone || progress.Cause == CauseUnreachable:
 			finished = append(finished, name)
-			// Recording each outcome at once takes a quadratic number of entries. A rollout does so only before the site's
-			// bounded history drops the outcome, and for a skipped site, which findOrderConflict would take for a failed one.
-			needsRecord = needsRecord || operation.Rollout == nil || progress.Outcome != OutcomeDone || site.hasLongHistorySince(operation.ID)
+			// Recording each outcome at once takes a quadratic number of entries. A rollout does so only before the
+			// site's bounded history drops the outcome, and for a skipped site, which findOrderConflict would take for
+			// a failed one.
+			needsRecord = needsRecord || operation.Rollout == nil || progress.Outcome != OutcomeDone ||
+				site.hasLongHistorySince(operation.ID)
 		default:
 			t.decision.Cause = CauseHalted
 			t.endOperation(OutcomeRefused, describeHaltedSequence(name))
@@ -153,40 +161,48 @@ func (t *tick) waitForEarlierSites() {
 	}
 }
 
-// mayRunBeside reports whether o may start before the predecessors in unfinished, which is in their order and not empty.
+// mayRunBeside reports whether o may start before the predecessors in unfinished, which is in their order and not
+// empty.
 func (o *Operation) mayRunBeside(unfinished []string) bool {
 	return o.Rollout != nil && len(unfinished) < o.Rollout.Concurrency && slices.Contains(o.WaveSites, unfinished[0])
 }
 
 // hasLongHistorySince reports whether more operations have finished after id than can follow one.
 func (s SiteState) hasLongHistorySince(id OperationID) bool {
-	return len(s.History)-slices.IndexFunc(s.History, func(progress Progress) bool { return progress.ID == id }) > 1+maxFollowerCount
+	return len(s.History)-slices.IndexFunc(s.History, func(progress Progress) bool {
+		return progress.ID == id
+	}) > 1+maxFollowerCount
 }
 
-// skipIfUnreachable ends an operation whose preflight has failed, if its Rollout allows that and no node of the site answers.
+// skipIfUnreachable ends an operation whose preflight has failed, if its Rollout allows that and no node of the site
+// answers.
 func (t *tick) skipIfUnreachable(failed *refusal) (isSkipped bool) {
 	operation := t.record.Operation
-	if operation.Rollout == nil || !operation.Rollout.MaySkip(operation.Wave) || !operation.isAtTask(taskPreflight) || failed.permanent ||
-		!(Observation{t.source.views, t.target.views}).IsUnreachable() {
+	if operation.Rollout == nil || !operation.Rollout.MaySkip(operation.Wave) || !operation.isAtTask(taskPreflight) ||
+		failed.permanent || !(Observation{t.source.views, t.target.views}).IsUnreachable() {
 		return false
 	}
 	t.decision.Cause = CauseUnreachable
-	t.endOperation(OutcomeRefused, fmt.Sprintf("no node of the site answers: %s; nothing changed; next: repeat the command when it answers",
-		cmp.Or(t.primary.checkHealth(), failed).reason))
+	t.endOperation(OutcomeRefused,
+		fmt.Sprintf("no node of the site answers: %s; nothing changed; next: repeat the command when it answers",
+			cmp.Or(t.primary.checkHealth(), failed).reason))
 	return true
 }
 
-// IsUnreachable reports whether no node of either cluster answers. A node that answers under another identity counts as reachable.
+// IsUnreachable reports whether no node of either cluster answers. A node that answers under another identity counts as
+// reachable.
 func (o Observation) IsUnreachable() bool {
 	return !slices.ContainsFunc(slices.Concat(o[RoleSource], o[RoleTarget]), NodeView.isAnswering)
 }
 
-// AddRollout adds the wave of the site at siteIndex to the report of a dry run. If the run would skip the site, its failures become warnings.
+// AddRollout adds the wave of the site at siteIndex to the report of a dry run. If the run would skip the site, its
+// failures become warnings.
 func (r *PreflightReport) AddRollout(rollout Rollout, siteIndex int, observation Observation) {
 	wave, _ := rollout.GetWave(siteIndex)
 	check := Check{Name: "wave", Severity: SeverityPassed, Message: fmt.Sprintf("the site is in wave %d", wave)}
 	if rollout.MaySkip(wave) && observation.IsUnreachable() {
-		check.Severity, check.Message, r.Tasks = SeverityWarning, check.Message+", and would be skipped because no node answers", nil
+		check.Severity, check.Message, r.Tasks = SeverityWarning,
+			check.Message+", and would be skipped because no node answers", nil
 		for index := range r.Checks {
 			if r.Checks[index].Severity == SeverityFailed {
 				r.Checks[index].Severity = SeverityWarning

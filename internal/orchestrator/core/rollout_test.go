@@ -33,8 +33,10 @@ func startRollout(t *testing.T, siteCount int, rollout Rollout) *rolloutSimulati
 				firstUnfinishedWave = wave
 			}
 			if !progress.IsQueued {
-				if runningCount++; wave != firstUnfinishedWave || runningCount > rollout.Concurrency {
-					t.Fatalf("%s of wave %d is running site number %d, while wave %d is unfinished", site.Name, wave, runningCount, firstUnfinishedWave)
+				runningCount++
+				if wave != firstUnfinishedWave || runningCount > rollout.Concurrency {
+					t.Fatalf("%s of wave %d is running site number %d, while wave %d is unfinished", site.Name, wave,
+						runningCount, firstUnfinishedWave)
 				}
 			}
 		}
@@ -50,7 +52,8 @@ func (s *rolloutSimulation) expectOutcomes(expected string) {
 	for _, site := range s.sites {
 		progress := s.waitForOutcome(site.Name, s.id)
 		outcomes = append(outcomes, progress.DescribeOutcome())
-		if isPromoted := site.getNewest() == site.target; progress.Outcome == OutcomeDone && !isPromoted || progress.Cause != "" && s.state.Sites[site.Name].Record.Seed != 0 {
+		if isPromoted := site.getNewest() == site.target; progress.Outcome == OutcomeDone && !isPromoted ||
+			progress.Cause != "" && s.state.Sites[site.Name].Record.Seed != 0 {
 			s.t.Fatalf("%s has the result %+v and the record %+v", site.Name, progress, s.state.Sites[site.Name].Record)
 		}
 	}
@@ -158,7 +161,8 @@ func TestRepeatedRolloutFollowsTheQueueAndRetriesASkippedSite(t *testing.T) {
 	s.sites[1].setHidden(false)
 	rollout := s.rollout
 	s.rollout = &Rollout{WaveSizes: []int{1}, Concurrency: 5}
-	s.expectOutcome(s.submitStep("run"), OutcomeRefused, "already queued on site site-4, with --waves 1 --concurrency 1 --skip-unreachable")
+	s.expectOutcome(s.submitStep("run"), OutcomeRefused,
+		"already queued on site site-4, with --waves 1 --concurrency 1 --skip-unreachable")
 	s.rollout, s.onDecision = rollout, func(Decision) {}
 	s.id = s.submitStep("run")
 	s.expectOutcomes("done,done,done,done,done")
@@ -182,7 +186,8 @@ func TestRolloutContinuesOneSiteAtATimeWithoutItsFields(t *testing.T) {
 	s := startRollout(t, 6, Rollout{WaveSizes: []int{1}, Concurrency: 2})
 	s.waitUntilSeeding(2)
 	data, _ := json.Marshal(s.state)
-	older := strings.NewReplacer(`"rollout"`, `"_"`, `"wave"`, `"_"`, `"wave_sites"`, `"_"`, `"cause"`, `"_"`).Replace(string(data))
+	older := strings.NewReplacer(`"rollout"`, `"_"`, `"wave"`, `"_"`, `"wave_sites"`, `"_"`, `"cause"`,
+		`"_"`).Replace(string(data))
 	s.state = State{}
 	if err := json.Unmarshal([]byte(older), &s.state); err != nil {
 		t.Fatal(err)

@@ -13,7 +13,8 @@ import (
 // isIdle reports whether the site has neither a migration nor a step in progress. Otherwise its plan is running.
 func (s SiteState) isIdle() bool {
 	decided := s.Record.Transition.To
-	return s.Record.Operation == nil && (decided.Epoch == 0 || decided.Mode == replication.ModeStandalone && s.Record.Applied)
+	return s.Record.Operation == nil &&
+		(decided.Epoch == 0 || decided.Mode == replication.ModeStandalone && s.Record.Applied)
 }
 
 // findPlanConflict says why submission is refused on all of its sites, or returns "". A step that
@@ -28,8 +29,10 @@ func (s State) findPlanConflict(submission Submission) string {
 		if site.isIdle() || site.namesOtherClusters(planned) {
 			continue
 		}
-		if failed := checkPlanIsRunning(site.getPlan(), plan.SitePlan{Site: planned, Settings: submission.Plan.Settings}); failed != nil {
-			return failed.reason + "; nothing changed; next: repeat the command with the running plan, or with --replace-plan"
+		if failed := checkPlanIsRunning(site.getPlan(),
+			plan.SitePlan{Site: planned, Settings: submission.Plan.Settings}); failed != nil {
+			return failed.reason +
+				"; nothing changed; next: repeat the command with the running plan, or with --replace-plan"
 		}
 	}
 	return ""
@@ -62,23 +65,28 @@ func (s SiteState) countPrimaryEndpoints(cluster plan.Cluster) int {
 
 // namesOtherClusters reports whether planned describes another migration than the stored one.
 func (s SiteState) namesOtherClusters(planned plan.Site) bool {
-	return planned.Source.Name != s.Site.Source.Name || planned.Target.Name != s.Site.Target.Name || s.countPrimaryEndpoints(s.getPrimaryCluster(planned)) == 0
+	return planned.Source.Name != s.Site.Source.Name || planned.Target.Name != s.Site.Target.Name ||
+		s.countPrimaryEndpoints(s.getPrimaryCluster(planned)) == 0
 }
 
 func (s SiteState) describeMigrationConflict() string {
-	return fmt.Sprintf("site %s is migrating from %s to %s with its primary at %v, and this plan names other clusters; "+
-		"next: cutover retire or cutover cancel, with the earlier plan", s.Site.Name, s.Site.Source.Name, s.Site.Target.Name, s.getPrimaryCluster(s.Site).Endpoints)
+	return fmt.Sprintf(
+		"site %s is migrating from %s to %s with its primary at %v, and this plan names other clusters; "+
+			"next: cutover retire or cutover cancel, with the earlier plan", s.Site.Name, s.Site.Source.Name,
+		s.Site.Target.Name, s.getPrimaryCluster(s.Site).Endpoints)
 }
 
 // checkPlan reports whether planned replaces the stored plan, or else why the step cannot run under that either.
 func (s SiteState) checkPlan(submission Submission, planned plan.Site) (takesPlan bool, conflict string) {
-	lacksPrimary := s.Record.Transition.To.Epoch > 0 && s.countPrimaryEndpoints(planned.Source)+s.countPrimaryEndpoints(planned.Target) == 0
+	lacksPrimary := s.Record.Transition.To.Epoch > 0 &&
+		s.countPrimaryEndpoints(planned.Source)+s.countPrimaryEndpoints(planned.Target) == 0
 	switch primary := s.getPrimaryCluster(s.Site); {
 	case !s.isIdle() && s.namesOtherClusters(planned):
 		conflict = s.describeMigrationConflict()
 	case lacksPrimary && !submission.ReplacePlan:
 		conflict = fmt.Sprintf("the primary of site %s is cluster %s at %v, which this plan lacks; nothing changed; "+
-			"next: use a plan with that cluster, or --replace-plan if all of its addresses have changed", s.Site.Name, primary.Name, primary.Endpoints)
+			"next: use a plan with that cluster, or --replace-plan if all of its addresses have changed", s.Site.Name,
+			primary.Name, primary.Endpoints)
 	default:
 		return submission.ReplacePlan || s.isIdle(), ""
 	}
@@ -88,7 +96,7 @@ func (s SiteState) checkPlan(submission Submission, planned plan.Site) (takesPla
 	return false, conflict
 }
 
-// storePlan follows checkPlan. A site with other clusters is a new migration, whose state is adopted afresh.
+// storePlan follows checkPlan. A site with other clusters is a new migration, whose state is reconciled afresh.
 func (s *SiteState) storePlan(submission Submission, planned plan.Site) {
 	if s.namesOtherClusters(planned) {
 		s.Record = s.Record.newSuccessor()
@@ -109,7 +117,10 @@ func (r Record) newSuccessor() Record {
 	if r.Transition.To.Epoch > 0 {
 		r.EarlierKeyspace, r.EarlierEpoch, r.IsEpochInherited = r.Keyspace, r.getAppliedEpoch(), false
 	}
-	return Record{EarlierKeyspace: r.EarlierKeyspace, EarlierEpoch: r.EarlierEpoch, IsEpochInherited: r.IsEpochInherited, StepSerial: r.StepSerial}
+	return Record{
+		EarlierKeyspace: r.EarlierKeyspace, EarlierEpoch: r.EarlierEpoch, IsEpochInherited: r.IsEpochInherited,
+		StepSerial: r.StepSerial,
+	}
 }
 
 // replaceRenamedSites makes site the successor of any other name for its clusters, or says why it cannot be.
@@ -124,15 +135,22 @@ func (s State) replaceRenamedSites(site *SiteState, replacesPlan bool) (next Sta
 		epoch := site.Record.Transition.To.Epoch
 		isDuplicate := other.hasPrimaryIn(s.Sites[site.Site.Name].Site) && other.Record.Transition.To.Epoch <= epoch
 		if !other.isIdle() && !replacesPlan || epoch > 0 && !isDuplicate {
-			return s, fmt.Sprintf("site %s has the primary of site %s; nothing changed; next: use the name %s, or rename it to a new name with --replace-plan", site.Site.Name, name, name)
+			return s,
+				fmt.Sprintf("site %s has the primary of site %s; nothing changed; next: use the name %s, or rename "+
+					"it to a new name with --replace-plan", site.Site.Name, name, name)
 		}
-		other.endOperation(Progress{Outcome: OutcomeInterrupted, Message: fmt.Sprintf("the site was renamed to %s; next: cutover status", site.Site.Name)})
+		other.endOperation(Progress{
+			Outcome: OutcomeInterrupted,
+			Message: fmt.Sprintf("the site was renamed to %s; next: cutover status", site.Site.Name),
+		})
 		if epoch == 0 {
 			successor := other.Record.newSuccessor()
 			successor.Operation, successor.IsEpochInherited = site.Record.Operation, successor.EarlierEpoch != 0
 			if !other.namesOtherClusters(site.Site) {
-				successor.PendingGroupBake, successor.LacksBaseline = other.Record.PendingGroupBake, other.Record.LacksBaseline
-				successor.HasPendingBake, successor.PendingBakeBaseline = other.Record.HasPendingBake, other.Record.PendingBakeBaseline
+				successor.PendingGroupBake, successor.LacksBaseline = other.Record.PendingGroupBake,
+					other.Record.LacksBaseline
+				successor.HasPendingBake, successor.PendingBakeBaseline = other.Record.HasPendingBake,
+					other.Record.PendingBakeBaseline
 			}
 			site.Record = successor
 		}
@@ -145,7 +163,8 @@ func (s State) replaceRenamedSites(site *SiteState, replacesPlan bool) (next Sta
 
 // hasPrimaryIn reports whether planned lists most endpoints of the site's primary.
 func (s SiteState) hasPrimaryIn(planned plan.Site) bool {
-	return s.countPrimaryEndpoints(planned.Source)+s.countPrimaryEndpoints(planned.Target) > len(s.getPrimaryCluster(s.Site).Endpoints)/2
+	return s.countPrimaryEndpoints(planned.Source)+
+		s.countPrimaryEndpoints(planned.Target) > len(s.getPrimaryCluster(s.Site).Endpoints)/2
 }
 
 // resolveRenamedSites gives the sites of a stopping step the names under which they are migrating.
@@ -174,14 +193,16 @@ func (s State) findRunningName(planned plan.Site, id OperationID) string {
 	}
 	for _, name := range s.ListActiveSites() {
 		other := s.Sites[name]
-		if !other.isIdle() && other.hasPrimaryIn(planned) && (!isKnown || stored.IsInactive || other.hasPrimaryIn(stored.Site)) {
+		if !other.isIdle() && other.hasPrimaryIn(planned) &&
+			(!isKnown || stored.IsInactive || other.hasPrimaryIn(stored.Site)) {
 			return name
 		}
 	}
 	return s.GetOperationSite(planned.Name, id)
 }
 
-// FindOrchestration returns the state of the site with the name of planned, or else of the one whose primary it lists, or nil.
+// FindOrchestration returns the state of the site with the name of planned, or else of the one whose primary it lists,
+// or nil.
 func FindOrchestration(sites []SiteStatus, planned plan.Site) *Orchestration {
 	var renamed *Orchestration
 	for _, site := range sites {
@@ -195,7 +216,8 @@ func FindOrchestration(sites []SiteStatus, planned plan.Site) *Orchestration {
 	return renamed
 }
 
-// GetOperationSite returns the name of the site that took the operation id, which was submitted for the site called name.
+// GetOperationSite returns the name of the site that took the operation id, which was submitted for the site called
+// name.
 func (s State) GetOperationSite(name string, id OperationID) string {
 	runningName := s.Sites[name].RunningName
 	_, isOwn := s.Sites[name].FindProgress(id)
@@ -223,11 +245,13 @@ type IdleState struct {
 // undoRefusedStep restores site.Replaced, under its own name if the step renamed the site.
 func (s State) undoRefusedStep(site SiteState, hasRestarted bool) (State, SiteState) {
 	restored := site
-	if restored.restoreIdleState(hasRestarted); restored.Site.Name == site.Site.Name {
+	restored.restoreIdleState(hasRestarted)
+	if restored.Site.Name == site.Site.Name {
 		return s, restored
 	}
 	if earlier := s.Sites[restored.Site.Name]; earlier.IsInactive {
-		earlier.Site, earlier.Settings, earlier.Record, earlier.Paused, earlier.IsInactive = restored.Site, restored.Settings, restored.Record, site.Paused, false
+		earlier.Site, earlier.Settings, earlier.Record, earlier.Paused, earlier.IsInactive = restored.Site,
+			restored.Settings, restored.Record, site.Paused, false
 		site.Record, site.Paused, site.IsInactive = site.Record.newSuccessor(), false, true
 		s = s.replaceSite(earlier)
 	}
@@ -240,15 +264,18 @@ func (s *SiteState) restoreIdleState(hasRestarted bool) {
 	if current.Transition.To.Epoch > restored.Transition.To.Epoch {
 		return // The earlier plan may lack the primary of that epoch.
 	}
-	// An adoption under the refused plan has raised both on the clusters.
-	restored.Ballot, restored.StepSerial = max(restored.Ballot, current.Ballot), max(restored.StepSerial, current.StepSerial)
+	// A reconciliation under the refused plan has raised both on the clusters.
+	restored.Generation, restored.StepSerial = max(restored.Generation, current.Generation),
+		max(restored.StepSerial, current.StepSerial)
 	if isRetired := restored.Transition.To.Primary == s.Replaced.Site.Target.Name; hasRestarted && !isRetired {
-		restored.IsUnproven, restored.IsResumed = true, false
+		restored.IsUnverified, restored.IsResumed = true, false
 	}
 	s.Site, s.Settings, s.Record = s.Replaced.Site, s.Replaced.Settings, restored
 }
 
 // ListActiveSites returns the sorted names of the sites that the orchestrator drives.
 func (s State) ListActiveSites() []string {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Sites)), func(name string) bool { return s.Sites[name].IsInactive })
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.Sites)), func(name string) bool {
+		return s.Sites[name].IsInactive
+	})
 }

@@ -54,7 +54,8 @@ func TestAnotherPlanStartsNoSiteOfASequence(t *testing.T) {
 
 func TestAGateOfZeroToleratesNothing(t *testing.T) {
 	s := newSimulation(t, 1)
-	s.plan.BakeTime, s.plan.Gates.MaxLeaseExpiryRate, s.plan.Gates.RollbackAfter = new(time.Minute), new(0.0), new(time.Duration(0))
+	s.plan.BakeTime, s.plan.Gates.MaxLeaseExpiryRate, s.plan.Gates.RollbackAfter = new(time.Minute), new(0.0),
+		new(time.Duration(0))
 	id := s.submitStep("run")
 	s.runUntil("the bake begins", func() bool { return s.getRecord().Operation.isAtTask(taskBake) })
 	s.runFor(5 * time.Second)
@@ -64,7 +65,9 @@ func TestAGateOfZeroToleratesNothing(t *testing.T) {
 }
 
 func TestSubmissionRefusesAGroupThatNoClientCanHave(t *testing.T) {
-	submission := Submission{ID: "a", Plan: newTestPlan(1), Sites: []string{"site-1"}, Step: Step{Action: ActionMove, Group: "a\x00"}}
+	submission := Submission{
+		ID: "a", Plan: newTestPlan(1), Sites: []string{"site-1"}, Step: Step{Action: ActionMove, Group: "a\x00"},
+	}
 	if err := submission.Validate(); err == nil || !strings.Contains(err.Error(), "NUL") {
 		t.Errorf("got error %v, expected one about the name", err)
 	}

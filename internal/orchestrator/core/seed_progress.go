@@ -20,7 +20,8 @@ type seedProgress struct {
 	id replication.SeedID
 	// highWaterMark is the most bytes that were staged, so a copy that fails and starts again is no progress.
 	highWaterMark uint64
-	// sequence is the standby's when both clusters last reached each other. Without that, no mirrored change brings the step's end closer.
+	// sequence is the standby's when both clusters last reached each other. Without that, no mirrored change brings the
+	// step's end closer.
 	sequence      replication.Sequence
 	hasOverflowed bool
 	// overflowCount counts the task's seeds whose link broke at the retention limit.
@@ -34,7 +35,8 @@ func (t *tick) trackSeed() *seedProgress {
 		*progress = seedProgress{id: link.SeedID, overflowCount: progress.overflowCount}
 	}
 	// Within one epoch nothing else breaks a working primary's link.
-	if link.State == replication.LinkBroken && link.SeedID == t.record.Seed && t.record.SeedEpoch == t.configuration.Epoch && t.checkPrimary() == nil && !progress.hasOverflowed {
+	if link.State == replication.LinkBroken && link.SeedID == t.record.Seed &&
+		t.record.SeedEpoch == t.configuration.Epoch && t.checkPrimary() == nil && !progress.hasOverflowed {
 		progress.hasOverflowed = true
 		progress.overflowCount++
 	}
@@ -42,15 +44,19 @@ func (t *tick) trackSeed() *seedProgress {
 }
 
 func (t *tick) endOverflowingSeed() {
-	t.endOperation(OutcomeInterrupted, fmt.Sprintf("the writes during each of %d seeds exceeded what cluster %s retains: retention_bytes, which is %s, and at most an eighth "+
-		"of a node's memory; next: raise that limit or reduce the writes, then %s", maxOverflowCount, t.primary.Name, FormatBytes(t.primary.getLink().RetentionBytes), commandSeed))
+	t.endOperation(OutcomeInterrupted,
+		fmt.Sprintf("the writes during each of %d seeds exceeded what cluster %s retains: retention_bytes, which is "+
+			"%s, and at most an eighth "+
+			"of a node's memory; next: raise that limit or reduce the writes, then %s", maxOverflowCount,
+			t.primary.Name,
+			FormatBytes(t.primary.getLink().RetentionBytes), commandSeed))
 }
 
 func (t *tick) waitForSeed(failed *refusal) {
 	seed := t.primary.getLink().SeedID
 	var staged []int64
 	var total int64
-	for _, status := range t.standby.fresh {
+	for _, status := range t.standby.recent {
 		if status.Staged.SeedID == seed {
 			staged = append(staged, status.Staged.StagedBytes)
 			total += status.Staged.StagedBytes
@@ -61,16 +67,19 @@ func (t *tick) waitForSeed(failed *refusal) {
 	if t.checkContact() == nil {
 		progress.sequence = t.standby.latest.Position.Sequence
 	}
-	if t.measureDuration(timerKey{kind: timerSeedProgress, value: progress.highWaterMark + uint64(progress.sequence)}) >= seedStallTimeout {
-		t.endOperation(OutcomeInterrupted, fmt.Sprintf("seed %d made no progress for %s: %s%s; check that a bridge is running; next: %s",
-			seed, seedStallTimeout, failed.reason, t.linkSender.describeError(), commandSeed))
+	if t.measureDuration(timerKey{kind: timerSeedProgress,
+		value: progress.highWaterMark + uint64(progress.sequence)}) >= seedStallTimeout {
+		t.endOperation(OutcomeInterrupted,
+			fmt.Sprintf("seed %d made no progress for %s: %s%s; check that a bridge is running; next: %s",
+				seed, seedStallTimeout, failed.reason, t.linkSender.describeError(), commandSeed))
 		return
 	}
 	if t.checkClusters() != nil || t.hasCurrentCopy() {
 		t.reportActivity("seeding: waiting because %s", failed.reason)
 		return
 	}
-	t.reportActivity("seeding: the bridges are copying seed %d to cluster %s%s", seed, t.standby.Name, t.linkSender.describeError())
+	t.reportActivity("seeding: the bridges are copying seed %d to cluster %s%s", seed, t.standby.Name,
+		t.linkSender.describeError())
 	// The seed completes when a quorum has it, so the slowest node of the fastest quorum counts.
 	slices.Sort(staged)
 	var done int64

@@ -18,7 +18,8 @@ func TestSeedWhoseCopiesKeepRestartingEnds(t *testing.T) {
 func TestSeedThatKeepsExceedingItsRetentionEnds(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.target.modifyStatus = func(status *replication.Status) {
-		if link := &s.source.control.Link; link.State == replication.LinkSeeding && status.Control.Link.SeedID == link.SeedID {
+		if link := &s.source.control.Link; link.State == replication.LinkSeeding &&
+			status.Control.Link.SeedID == link.SeedID {
 			link.State = replication.LinkBroken
 		}
 	}

@@ -48,7 +48,9 @@ func (t *tick) sendCommand(command Command) CommandID {
 }
 
 // executeCommand sends command unless one with the same subject was sent less than interval ago.
-func (t *tick) executeCommand(s *sender, subject uint64, interval time.Duration, cluster *clusterFacts, command replication.Command) {
+func (t *tick) executeCommand(
+	s *sender, subject uint64, interval time.Duration, cluster *observedCluster, command replication.Command,
+) {
 	if s.subject != subject {
 		*s = sender{subject: subject}
 	}
@@ -56,7 +58,7 @@ func (t *tick) executeCommand(s *sender, subject uint64, interval time.Duration,
 		interval = resendInterval
 	}
 	if t.now.Sub(s.sent) >= interval {
-		command.Ballot, command.LastStep = max(command.Ballot, t.record.Ballot), t.durable.getStepStamp()
+		command.Generation, command.LastStep = max(command.Generation, t.record.Generation), t.durable.getStepSummary()
 		s.id, s.inFlight, s.sent = t.sendCommand(Command{Cluster: cluster.role, Execute: &command}), true, t.now
 	}
 }

@@ -18,7 +18,8 @@ func TestAsyncReverseMirrorReattachesOnlyForARollback(t *testing.T) {
 	s := newAsyncSimulation(t)
 	s.runFor(10 * time.Second)
 	s.expectTransitions("attach promote detach")
-	if status := s.describeSite(); status.RollbackBlocked != "" || status.RollbackWarning == "" || status.Next != "cutover retire" {
+	if status := s.describeSite(); status.RollbackBlocked != "" || status.RollbackWarning == "" ||
+		status.Next != "cutover retire" {
 		t.Errorf("status is %+v, expected an available rollback with a warning", status)
 	}
 	s.runSteps("rollback all")
@@ -58,8 +59,10 @@ func TestPromoteFirstSetsTheOrderOfRun(t *testing.T) {
 		s.runFor(time.Second)
 		dryRun := fmt.Sprint(RunPreflight(s.Site, s.plan.Settings, s.views, Step{Action: ActionRun}).Tasks)
 		s.runSteps("run --retire")
-		if home != expectedHome || (strings.Index(dryRun, "{promote") < strings.Index(dryRun, "{move")) != promoteFirst {
-			t.Errorf("with promote_first %v the group was on %q at the promote, expected %q; dry run: %s", promoteFirst, home, expectedHome, dryRun)
+		if home != expectedHome ||
+			(strings.Index(dryRun, "{promote") < strings.Index(dryRun, "{move")) != promoteFirst {
+			t.Errorf("with promote_first %v the group was on %q at the promote, expected %q; dry run: %s", promoteFirst,
+				home, expectedHome, dryRun)
 		}
 		s.expectHome("routing", "new")
 		s.checkWrites()

@@ -81,7 +81,8 @@ func newTestPlan(siteCount int) *plan.Plan {
 
 func newSimulation(t failer, siteCount int) *simulation {
 	s := &simulation{
-		t: t, tickInterval: 20 * time.Millisecond, now: time.Unix(1_000_000, 0), plan: newTestPlan(siteCount), queue: map[int][]func(){}, results: map[*Machine][]Result{},
+		t: t, tickInterval: 20 * time.Millisecond, now: time.Unix(1_000_000, 0), plan: newTestPlan(siteCount),
+		queue: map[int][]func(){}, results: map[*Machine][]Result{},
 		getDelays: func() []int { return []int{1} }, onDecision: func(Decision) {},
 	}
 	for _, site := range s.plan.Sites {
@@ -179,17 +180,19 @@ func (s *simulation) commitDecision(decision Decision) {
 }
 
 // executeCommand answers a probe, and passes any other command to cluster.
-func (s *fakeSite) executeCommand(cluster *fakeCluster, command *replication.Command, now time.Time) (*replication.Status, error) {
-	if command.Ballot < cluster.control.Ballot {
+func (s *fakeSite) executeCommand(
+	cluster *fakeCluster, command *replication.Command, now time.Time,
+) (*replication.Status, error) {
+	if command.Generation < cluster.control.Generation {
 		return nil, kv.ErrRefused
 	}
-	cluster.control.Ballot = command.Ballot
+	cluster.control.Generation = command.Generation
 	if last := &cluster.control.LastStep; command.LastStep.Serial > last.Serial {
 		*last = command.LastStep
 	} else if command.LastStep.Serial < last.Serial && command.Route != nil {
 		return nil, kv.ErrRefused
 	}
-	if *command != (replication.Command{Ballot: command.Ballot, LastStep: command.LastStep}) {
+	if *command != (replication.Command{Generation: command.Generation, LastStep: command.LastStep}) {
 		if err := cluster.executeCommand(command); err != nil {
 			return nil, err
 		}
@@ -200,13 +203,16 @@ func (s *fakeSite) executeCommand(cluster *fakeCluster, command *replication.Com
 func (s *simulation) checkCommandIsLogged(site *fakeSite, command Command) {
 	record := s.state.Sites[site.Name].Record
 	if execute := command.Execute; execute != nil &&
-		(execute.Transition != nil && execute.Transition.To != record.Transition.To || execute.OpenLink != nil && execute.OpenLink.Link.SeedID != record.Seed) {
+		(execute.Transition != nil && execute.Transition.To != record.Transition.To ||
+			execute.OpenLink != nil && execute.OpenLink.Link.SeedID != record.Seed) {
 		s.t.Fatalf("command %+v does not follow from the committed record %+v", execute, record)
 	}
 }
 
 func (s *simulation) checkEpochs() {
-	for _, configuration := range []replication.Configuration{s.source.control.Configuration, s.target.control.Configuration, s.getRecord().Transition.To} {
+	for _, configuration := range []replication.Configuration{
+		s.source.control.Configuration, s.target.control.Configuration, s.getRecord().Transition.To,
+	} {
 		if earlier, found := s.configurations[configuration.Epoch]; found && earlier != configuration {
 			s.t.Fatalf("epoch %d has two configurations: %+v and %+v", configuration.Epoch, earlier, configuration)
 		}
@@ -241,8 +247,10 @@ func (s *simulation) runUntil(description string, condition func() bool) time.Du
 	s.t.Helper()
 	started := s.now
 	for !condition() {
-		if s.runTick(); s.now.Sub(started) > 3*time.Minute {
-			s.t.Fatalf("timeout waiting until %s; progress: %q; record: %+v; transitions: %v", description, s.progress.Message, s.getRecord(), s.listTransitions())
+		s.runTick()
+		if s.now.Sub(started) > 3*time.Minute {
+			s.t.Fatalf("timeout waiting until %s; progress: %q; record: %+v; transitions: %v", description,
+				s.progress.Message, s.getRecord(), s.listTransitions())
 		}
 	}
 	return s.now.Sub(started)
@@ -263,7 +271,10 @@ func (s *simulation) newSubmission(text string) Submission {
 		step.Group, step.Primary, step.Destroyed = "", kv.ClusterName(primary), kv.ClusterName(destroyed)
 	}
 	s.submissionCount++
-	submission := Submission{ID: OperationID(fmt.Sprint("operation-", s.submissionCount)), Plan: s.plan, Step: step, Rollout: s.rollout, ReplacePlan: !s.keepsPlan}
+	submission := Submission{
+		ID: OperationID(fmt.Sprint("operation-", s.submissionCount)), Plan: s.plan, Step: step, Rollout: s.rollout,
+		ReplacePlan: !s.keepsPlan,
+	}
 	for _, site := range s.sites {
 		submission.Sites = append(submission.Sites, site.Name)
 	}
@@ -277,7 +288,8 @@ func (s *simulation) submitStep(text string) OperationID {
 		observations[planned.Name] = s.sites[slices.Index(submission.Sites, planned.Name)].views
 	}
 	var err error
-	if s.state, err = s.state.Apply(Entry{Submission: &submission, Refusals: s.state.ReviewSubmission(s.now, submission, observations)}); err != nil {
+	if s.state, err = s.state.Apply(Entry{Submission: &submission,
+		Refusals: s.state.ReviewSubmission(s.now, submission, observations)}); err != nil {
 		s.t.Fatalf("submit %s: %v", text, err)
 	}
 	return submission.ID
@@ -295,8 +307,11 @@ func (s *simulation) waitForOutcome(site string, id OperationID) (progress Progr
 func (s *simulation) expectOutcome(id OperationID, expected Outcome, fragments ...string) {
 	s.t.Helper()
 	progress := s.waitForOutcome(s.Name, id)
-	if progress.Outcome != expected || slices.ContainsFunc(fragments, func(fragment string) bool { return !strings.Contains(progress.Message, fragment) }) {
-		s.t.Fatalf("%s: got %s %q, expected %s with %q", progress.Step, progress.Outcome, progress.Message, expected, fragments)
+	if progress.Outcome != expected || slices.ContainsFunc(fragments, func(fragment string) bool {
+		return !strings.Contains(progress.Message, fragment)
+	}) {
+		s.t.Fatalf("%s: got %s %q, expected %s with %q", progress.Step, progress.Outcome, progress.Message, expected,
+			fragments)
 	}
 }
 

@@ -20,13 +20,13 @@ const (
 )
 
 // needsRestore reports whether the standby can follow only after the operator has restored it.
-func (f *siteFacts) needsRestore() bool {
+func (f *observedSite) needsRestore() bool {
 	return !f.capabilities.InstallsSeeds && f.checkPrimary() == nil && !f.isRetired() &&
 		f.primary.getLink().State != replication.LinkFollowing
 }
 
 // findInstruction returns what the open seed needs from the operator, or nil.
-func (f *siteFacts) findInstruction() *Instruction {
+func (f *observedSite) findInstruction() *Instruction {
 	link := f.primary.getLink()
 	if f.capabilities.InstallsSeeds || link.State != replication.LinkSeeding || f.isSeedPending() ||
 		f.checkPrimary() != nil || f.checkStandbyIsErasable() != nil && f.checkStandbyIsErasable().permanent {
@@ -44,7 +44,8 @@ func (f *siteFacts) findInstruction() *Instruction {
 	if f.standby.Version != codec.Etcd {
 		instruction.Message = fmt.Sprintf("with the bridges running, start every node of cluster %s with an empty "+
 			"data directory, and run the cutover import that the snapshot of seed %d (revision %d) has printed; %d of "+
-			"%d hold it", f.standby.Name, link.SeedID, instruction.Revision, f.countRestoredNodes(), len(f.standby.Endpoints))
+			"%d hold it", f.standby.Name, link.SeedID, instruction.Revision, f.countRestoredNodes(),
+			len(f.standby.Endpoints))
 		return instruction
 	}
 	instruction.Message = fmt.Sprintf("with the bridges running, restore the snapshot of seed %d (revision %d) "+
@@ -53,14 +54,14 @@ func (f *siteFacts) findInstruction() *Instruction {
 	return instruction
 }
 
-func (f *siteFacts) countRestoredNodes() int {
+func (f *observedSite) countRestoredNodes() int {
 	return f.standby.countNodes(func(status *replication.Status) bool {
 		return status.Staged.Complete && status.Staged.SeedID == f.primary.getLink().SeedID
 	})
 }
 
 // checkStandbyIsErasable passes if the standby holds nothing of its own, or does not answer.
-func (f *siteFacts) checkStandbyIsErasable() *refusal {
+func (f *observedSite) checkStandbyIsErasable() *refusal {
 	if f.standby == f.source && f.isForeign(f.source, f.source.latest) {
 		return refusePermanently("check that the plan names the right source; only if its data is disposable, stop "+
 			"its nodes",
@@ -70,7 +71,7 @@ func (f *siteFacts) checkStandbyIsErasable() *refusal {
 }
 
 // checkSnapshotSeed is checkSeed for a standby that need not run yet.
-func (f *siteFacts) checkSnapshotSeed() *refusal {
+func (f *observedSite) checkSnapshotSeed() *refusal {
 	if f.primary.isDatabaseNearlyFull() {
 		return refuseTemporarily("compact, or raise the quota, then "+commandSeed,
 			"%s, and a seed holds every compaction",
@@ -80,7 +81,7 @@ func (f *siteFacts) checkSnapshotSeed() *refusal {
 }
 
 // checkLinkIsIntact fails while only the operator's seed can restore the standby.
-func (f *siteFacts) checkLinkIsIntact() *refusal {
+func (f *observedSite) checkLinkIsIntact() *refusal {
 	if f.primary.getLink().State != replication.LinkBroken || f.isSeedPending() || f.checkQuarantineIsFinal() != nil {
 		return nil
 	}
@@ -135,7 +136,7 @@ func (t *tick) waitForCatchUp() {
 
 // maintainSnapshotLink starts the mirror to a restored standby, and gives up a standby that would harm the primary.
 func (t *tick) maintainSnapshotLink() {
-	if t.capabilities.InstallsSeeds || t.needsAdoption() || t.isTransitionPending() || t.checkPrimary() != nil {
+	if t.capabilities.InstallsSeeds || t.needsReconciliation() || t.isTransitionPending() || t.checkPrimary() != nil {
 		return
 	}
 	link := *t.primary.getLink()
@@ -160,7 +161,7 @@ func (t *tick) maintainSnapshotLink() {
 }
 
 // checkStrayWrites is checkQuarantine for a standby that clients can write to directly.
-func (f *siteFacts) checkStrayWrites() *refusal {
+func (f *observedSite) checkStrayWrites() *refusal {
 	strays := f.standby.latest.Adapter.Strays
 	switch revisions := (RevisionRange{strays.First, strays.Last}); {
 	case f.isForeign(f.standby, f.standby.latest):

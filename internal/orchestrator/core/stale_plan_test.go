@@ -70,8 +70,8 @@ func TestReplacedTargetDoesNotStandInForADetachedOne(t *testing.T) {
 	s.planTarget(replaced)
 	s.restoreLog(backup)
 	s.runFor(time.Minute)
-	if record := s.getRecord(); !record.IsUnproven {
-		t.Errorf("the record is %+v, expected no adoption", record)
+	if record := s.getRecord(); !record.IsUnverified {
+		t.Errorf("the record is %+v, expected no reconciliation", record)
 	}
 	s.expectTransitions("attach promote detach")
 }
@@ -95,7 +95,8 @@ func TestRefusedStepKeepsTheRunningStep(t *testing.T) {
 	}
 	s.source.down = true
 	s.runFor(time.Second)
-	s.expectOutcome(s.submitStep("rollback billing"), OutcomeInterrupted, `"run" was interrupted, but cluster old has 0 of 5`)
+	s.expectOutcome(s.submitStep("rollback billing"), OutcomeInterrupted,
+		`"run" was interrupted, but cluster old has 0 of 5`)
 }
 
 func TestPauseOutlastsAPlanWithOtherClusters(t *testing.T) {
@@ -153,7 +154,8 @@ func TestRenamedSiteIsDrivenUnderOneName(t *testing.T) {
 	rename("renamed")
 	s.expectOutcome(s.submitStep("run"), OutcomeRefused, "paused")
 	s.runSteps("resume", "run")
-	if output := s.machines["site-1"].Tick(Input{Now: s.now, State: s.state, Observation: s.views}); len(output.Commands) > 0 {
+	if output := s.machines["site-1"].Tick(Input{Now: s.now, State: s.state, Observation: s.views}); len(
+		output.Commands) > 0 {
 		t.Errorf("the earlier name's machine sends %+v, expected nothing", output.Commands[0].Execute)
 	}
 }
@@ -166,7 +168,8 @@ func TestEndpointsOfTwoClustersAreRefused(t *testing.T) {
 		}
 	}
 	s.expectOutcome(s.submitStep("seed"), OutcomeRefused, "two different clusters named old")
-	if report := RunPreflight(s.Site, s.plan.Settings, s.views, Step{Action: ActionPreflight}); !report.HasFailed() || len(s.commands) > 0 {
+	if report := RunPreflight(s.Site, s.plan.Settings, s.views, Step{Action: ActionPreflight}); !report.HasFailed() ||
+		len(s.commands) > 0 {
 		t.Errorf("got report %+v and %d commands, expected a failure and none", report, len(s.commands))
 	}
 }
@@ -212,7 +215,8 @@ func TestRestoredLogDoesNotUndoTheFenceOfALaterMigration(t *testing.T) {
 		s.target.control.Phase, s.target.control.LaterEpoch = replication.PhaseFenced, laterEpoch
 		s.runFor(10 * time.Second)
 		s.expectTransitions("attach promote retire")
-		if alerts := s.describeSite().Alerts; len(alerts) == 0 || !strings.Contains(alerts[0].Next, "cutover recover --primary new") {
+		if alerts := s.describeSite().Alerts; len(alerts) == 0 ||
+			!strings.Contains(alerts[0].Next, "cutover recover --primary new") {
 			t.Errorf("the alerts are %+v, expected the first to name the override", alerts)
 		}
 	}
@@ -225,7 +229,11 @@ func TestOverrideOfAnEmptyLogKeepsAWorkingPrimary(t *testing.T) {
 		s.eraseLog()
 		s.source.startElection(s.now.Add(electionDuration))
 		s.views = Observation{}
-		s.state, _ = s.state.Apply(Entry{Submission: &Submission{ID: "a", Plan: s.plan, Sites: []string{s.Name}, Step: Step{Action: ActionRecover, Primary: "new"}}})
+		s.state, _ = s.state.Apply(Entry{
+			Submission: &Submission{
+				ID: "a", Plan: s.plan, Sites: []string{s.Name}, Step: Step{Action: ActionRecover, Primary: "new"},
+			},
+		})
 		s.expectOutcome("a", OutcomeRefused, "cluster old is a working primary")
 	}
 }
@@ -242,7 +250,9 @@ func TestPlanWithAReplacedSourceDoesNotUndoACancel(t *testing.T) {
 		spare.Name, spare.Version = replaced.Name, replaced.Version
 		planSource(spare)
 		s.runSteps("resume")
-		s.runUntil("the spare is reattached", func() bool { return spare.control.Configuration.Mode == replication.ModeSync })
+		s.runUntil("the spare is reattached", func() bool {
+			return spare.control.Configuration.Mode == replication.ModeSync
+		})
 		s.runSteps("cancel")
 		planSource(replaced)
 		if isLogRestored {
@@ -264,7 +274,7 @@ func TestRecordWithoutAKeyspaceTakesThatOfItsSeed(t *testing.T) {
 	record.Keyspace, initial.Link.Keyspace = 0, 8
 	s.source.control = initial
 	s.pollNodes(s.now, 0, true)
-	if keyspace := newSiteFacts(s.Site, s.plan.Settings, record, s.views).getKeyspace(); keyspace != 7 {
+	if keyspace := newObservedSite(s.Site, s.plan.Settings, record, s.views).getKeyspace(); keyspace != 7 {
 		t.Errorf("the keyspace is %d, expected the target's, 7", keyspace)
 	}
 }
@@ -275,16 +285,19 @@ func TestSiteWithoutARecordIgnoresTheKeyspaceOfAFencedBackup(t *testing.T) {
 	s.runSteps("run --retire")
 	keyspace := s.target.control.Link.Keyspace
 	s.source.instance++ // The link names the instance that followed a loss of the source's disks.
-	s.source.control.Configuration, s.source.control.Link, s.views = initial, replication.Link{Keyspace: keyspace + 1}, Observation{}
+	s.source.control.Configuration, s.source.control.Link, s.views = initial, replication.Link{Keyspace: keyspace + 1},
+		Observation{}
 	s.pollNodes(s.now, 0, true)
-	if status := DescribeSite(s.Site, s.plan.Settings, s.views, OrchestratorView{}); status.WritesBlocked != "" || !status.IsRetired {
-		t.Errorf("status has WritesBlocked %q and IsRetired %t, expected a working, retired site", status.WritesBlocked, status.IsRetired)
+	if status := DescribeSite(s.Site, s.plan.Settings, s.views, OrchestratorView{}); status.WritesBlocked != "" ||
+		!status.IsRetired {
+		t.Errorf("status has WritesBlocked %q and IsRetired %t, expected a working, retired site", status.WritesBlocked,
+			status.IsRetired)
 	}
 
 	// Another instance with a link of its own may be the source of another site.
 	s.source.control.Link.SeedID = 1
 	s.pollNodes(s.now, 0, true)
-	if !newSiteFacts(s.Site, s.plan.Settings, Record{}, s.views).isTargetForeign() {
+	if !newObservedSite(s.Site, s.plan.Settings, Record{}, s.views).isTargetForeign() {
 		t.Error("the target of another source counts as this site's, expected it to be foreign")
 	}
 }

@@ -69,9 +69,14 @@ func TestSourceThatCannotCallTheTargetTakesOver(t *testing.T) {
 
 func TestPartialEvidenceCausesNoRecovery(t *testing.T) {
 	for name, inject := range map[string]func(*simulation){
-		"an unused source loses its relays": func(s *simulation) { s.runSteps("move all"); s.source.losesRelays = true },
-		"the source's probes are slow":      func(s *simulation) { s.source.losesConfirms = true },
-		"slow writes change nothing":        func(s *simulation) { s.target.hung, s.target.writeLatency = true, time.Second },
+		"an unused source loses its relays": func(s *simulation) {
+			s.runSteps("move all")
+			s.source.losesRelays = true
+		},
+		"the source's probes are slow": func(s *simulation) { s.source.losesConfirms = true },
+		"slow writes change nothing": func(s *simulation) {
+			s.target.hung, s.target.writeLatency = true, time.Second
+		},
 		"two disks of an idle target stall": func(s *simulation) {
 			s.target.hung = true
 			s.target.modifyStatus = func(status *replication.Status) {
@@ -114,8 +119,11 @@ func TestRollbackNamesTheGateThatRefusesTheSourcesSeed(t *testing.T) {
 			s.source.down, s.source.modifyStatus = false, func(status *replication.Status) { status.BuildVersion = 2 }
 			s.runFor(3 * time.Second)
 			status := s.describeSite()
-			if status.Rollback != RollbackUnavailable || !slices.ContainsFunc(status.Alerts, func(alert Alert) bool { return alert.Kind == AlertSeedRefused }) {
-				t.Errorf("rollback is %s with the alerts %v, expected %s and %s", status.Rollback, status.Alerts, RollbackUnavailable, AlertSeedRefused)
+			if status.Rollback != RollbackUnavailable || !slices.ContainsFunc(status.Alerts, func(alert Alert) bool {
+				return alert.Kind == AlertSeedRefused
+			}) {
+				t.Errorf("rollback is %s with the alerts %v, expected %s and %s", status.Rollback, status.Alerts,
+					RollbackUnavailable, AlertSeedRefused)
 			}
 			s.expectOutcome(s.submitStep("rollback all"), OutcomeRefused, "feature version", "upgrade those nodes")
 			s.source.modifyStatus = nil
@@ -136,8 +144,10 @@ func TestNodeOutsideItsClusterIsNotCountedAsReady(t *testing.T) {
 				modify(status)
 			}
 		}
-		if target := s.describeSite().Target; target.ReadyNodeCount != 4 || !strings.Contains(strings.Join(target.Problems, ""), expected) {
-			t.Errorf("%d nodes are ready, with the problems %q; expected 4 and %q", target.ReadyNodeCount, target.Problems, expected)
+		if target := s.describeSite().Target; target.ReadyNodeCount != 4 ||
+			!strings.Contains(strings.Join(target.Problems, ""), expected) {
+			t.Errorf("%d nodes are ready, with the problems %q; expected 4 and %q", target.ReadyNodeCount,
+				target.Problems, expected)
 		}
 	}
 }

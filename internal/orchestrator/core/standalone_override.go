@@ -30,15 +30,17 @@ func (o *StandaloneTakeover) CheckFenced(status *replication.Status) error {
 	return nil
 }
 
-// NewStandaloneTakeover returns the commands of step, an ActionRecover with a Primary that is unproven or fenced.
+// NewStandaloneTakeover returns the commands of step, an ActionRecover with a Primary that is unverified or fenced.
 // The result is nil if an earlier override has had that effect.
 func NewStandaloneTakeover(
 	now time.Time, site plan.Site, observation Observation, step Step,
 ) (*StandaloneTakeover, error) {
 	if !site.HasSource() {
-		return nil, fmt.Errorf("the plan has no source, which may hold newer data than cluster %s; use the plan that has it", step.Primary)
+		return nil,
+			fmt.Errorf("the plan has no source, which may hold newer data than cluster %s; use the plan that has it",
+				step.Primary)
 	}
-	f := newSiteFacts(site, plan.Settings{}, Record{}, observation)
+	f := newObservedSite(site, plan.Settings{}, Record{}, observation)
 	cluster, failed := f.findCluster(step.Primary)
 	failed = cmp.Or(failed, cluster.checkHealth(), f.checkOverridePlan(cluster))
 	if failed != nil {
@@ -50,7 +52,8 @@ func NewStandaloneTakeover(
 		cluster.getEpoch() > replication.OverrideEpochStep && cluster.getEpoch() > other.getEpoch():
 		return nil, nil
 	case !control.HoldsCopy() || control.IsUsable():
-		return nil, fmt.Errorf("cluster %s is %s, expected unproven or fenced", cluster.Name, describePhase(cluster.latest))
+		return nil, fmt.Errorf("cluster %s is %s, expected unproven or fenced", cluster.Name,
+			describePhase(cluster.latest))
 	case other.latest.Control.IsPrimary(other.Name):
 		return nil, fmt.Errorf("cluster %s is running as the primary of epoch %d; stop its nodes first", other.Name,
 			other.getEpoch())

@@ -58,7 +58,7 @@ type SiteState struct {
 // Record is the part of a site's state that decisions replace.
 type Record struct {
 	// Transition is the latest decided epoch change. To.Epoch is 0 until the clusters'
-	// state has been adopted. Invariant: To.Epoch increases with each change of it.
+	// state has been reconciled. Invariant: To.Epoch increases with each change of it.
 	Transition replication.Transition `json:"transition"`
 	// Applied is true once the primary of Transition.To was seen at its epoch.
 	Applied bool `json:"applied"`
@@ -69,9 +69,9 @@ type Record struct {
 	// the one whose latest comparison found different keys.
 	VerifiedSeed   replication.SeedID `json:"verified_seed"`
 	MismatchedSeed replication.SeedID `json:"mismatched_seed"`
-	// Keyspace is the one that is being migrated, or 0 until the clusters' state has been adopted.
+	// Keyspace is the one that is being migrated, or 0 until the clusters' state has been reconciled.
 	Keyspace kv.KeyspaceID `json:"keyspace,omitempty"`
-	// EarlierKeyspace had reached EarlierEpoch under the site's previous plan, so no lower epoch of it is adopted.
+	// EarlierKeyspace had reached EarlierEpoch under the site's previous plan, so no lower epoch of it is reconciled.
 	EarlierKeyspace kv.KeyspaceID     `json:"earlier_keyspace,omitempty"`
 	EarlierEpoch    replication.Epoch `json:"earlier_epoch,omitempty"`
 	// IsEpochInherited is true if EarlierEpoch was recorded under another site name. It then does not prevent an init.
@@ -82,27 +82,33 @@ type Record struct {
 	Instances [2]replication.InstanceID `json:"instances,omitzero"`
 	// EarlierPlanSeed is the latest seed that was decided under a plan with other endpoints.
 	EarlierPlanSeed replication.SeedID `json:"earlier_plan_seed,omitempty"`
-	// StepSerial accompanies every command; see replication.StepStamp.
+	// StepSerial accompanies every command; see replication.StepSummary.
 	StepSerial uint64 `json:"step_serial,omitempty"`
-	// IsResumed is true from a resume until the next restart, pause or adoption. It outranks a pause that only the clusters know.
+	// IsResumed is true from a resume until the next restart, pause or reconciliation. It outranks a pause that only
+	// the clusters know.
 	IsResumed bool `json:"is_resumed,omitempty"`
-	// IsUnproven is true from a restart of the orchestrator's quorum, whose disks may be old, until the next adoption.
-	IsUnproven bool `json:"is_unproven,omitempty"`
-	// IsCopied accompanies IsUnproven if the disks are known to be copies.
+	// IsUnverified is true from a restart of the orchestrator's quorum, whose disks may be old, until the next
+	// reconciliation.
+	IsUnverified bool `json:"is_unproven,omitempty"`
+	// IsCopied accompanies IsUnverified if the disks are known to be copies.
 	IsCopied bool `json:"is_copied,omitempty"`
-	// MayLackPlan is true from an adoption that found the log older than the clusters, until a step confirms or replaces its plan.
+	// MayLackPlan is true from a reconciliation that found the log older than the clusters, until a step confirms or
+	// replaces its plan.
 	MayLackPlan bool `json:"may_lack_plan,omitempty"`
-	// Ballot accompanies every command. Each adoption raises it.
-	Ballot replication.Ballot `json:"ballot,omitempty"`
-	// MayLackRollback is true if an adoption in this sync epoch found the source without its state.
+	// Generation accompanies every command. Each reconciliation raises it.
+	Generation replication.Generation `json:"ballot,omitempty"`
+	// MayLackRollback is true if a reconciliation in this sync epoch found the source without its state.
 	// The source may have executed a forced rollback that the log has forgotten.
 	MayLackRollback bool `json:"may_lack_rollback,omitempty"`
-	// HasPendingBake is true from a run's promote, or an adopted one, until a promote's bake passes. PendingBakeBaseline, if known, precedes that promote.
+	// HasPendingBake is true from a run's promote, or a reconciled one, until a promote's bake passes.
+	// PendingBakeBaseline, if known, precedes that promote.
 	HasPendingBake      bool          `json:"has_pending_bake,omitempty"`
 	PendingBakeBaseline *HealthLevels `json:"pending_bake_baseline,omitempty"`
-	// PendingGroupBake lists a group from the start of its move by a run, or the adoption of its move, until its bake passes or it moves back.
+	// PendingGroupBake lists a group from the start of its move by a run, or the reconciliation of its move, until its
+	// bake passes or it moves back.
 	PendingGroupBake *GroupBake `json:"pending_group_bake,omitempty"`
-	// LacksBaseline is true once a bake has had a baseline from after its move or promote, until everything has moved back.
+	// LacksBaseline is true once a bake has had a baseline from after its move or promote, until everything has moved
+	// back.
 	LacksBaseline bool `json:"lacks_baseline,omitempty"`
 	// MovedRoutes holds the route of each planned group after its latest finished move to the target.
 	MovedRoutes *replication.Routes `json:"moved_routes,omitempty"`
@@ -127,11 +133,11 @@ type DecisionKind string
 
 // The kinds of decision other than transitions.
 const (
-	DecisionAdopt    DecisionKind = "adopt"
-	DecisionApplied  DecisionKind = "applied"
-	DecisionSeed     DecisionKind = "seed"
-	DecisionVerified DecisionKind = "verified"
-	DecisionMove     DecisionKind = "move"
+	DecisionReconcile DecisionKind = "adopt"
+	DecisionApplied   DecisionKind = "applied"
+	DecisionSeed      DecisionKind = "seed"
+	DecisionVerified  DecisionKind = "verified"
+	DecisionMove      DecisionKind = "move"
 	// DecisionAdvance continues an operation with its next task, or ends it.
 	DecisionAdvance DecisionKind = "advance"
 )
@@ -149,7 +155,8 @@ type Decision struct {
 	Kind    DecisionKind `json:"kind"`
 	Reason  string       `json:"reason"`
 	Record  Record       `json:"record"`
-	// IgnoresPause is true if a pause would not have prevented the decision. It then stays valid across pauses and resumes, and is ordered before them.
+	// IgnoresPause is true if a pause would not have prevented the decision. It then stays valid across pauses and
+	// resumes, and is ordered before them.
 	IgnoresPause bool `json:"ignores_pause,omitempty"`
 	// Pauses restores a pause that the log has lost.
 	Pauses bool `json:"pauses,omitempty"`
@@ -172,7 +179,7 @@ type Entry struct {
 	Watermark *SiteWatermark `json:"watermark,omitempty"`
 	// Refusals holds, by site, why the leader refuses Submission; see ReviewSubmission.
 	Refusals map[string]string `json:"refusals,omitempty"`
-	// Restart records that the orchestrator's quorum has restarted, with too few running replicas to vouch for its disks.
+	// Restart records that the orchestrator's quorum has restarted, with too few running replicas to verify its disks.
 	Restart bool `json:"restart,omitempty"`
 	// IsFromCopies accompanies Restart if the quorum has started from copied directories.
 	IsFromCopies bool `json:"is_from_copies,omitempty"`
@@ -197,12 +204,13 @@ func (s State) Apply(entry Entry) (State, error) {
 	return s, nil
 }
 
-// applyRestart makes every site unproven, unless it is retired: no decision can have followed that.
+// applyRestart makes every site unverified, unless it is retired: no decision can have followed that.
 func (s State) applyRestart(isFromCopies bool) State {
 	for _, site := range s.Sites {
 		decided := site.Record.Transition.To
-		if isRetired := decided.Mode == replication.ModeStandalone && decided.Primary == site.Site.Target.Name; !isRetired || !site.Record.Applied {
-			site.Record.IsUnproven = true
+		if isRetired := decided.Mode == replication.ModeStandalone &&
+			decided.Primary == site.Site.Target.Name; !isRetired || !site.Record.Applied {
+			site.Record.IsUnverified = true
 			site.Record.IsResumed, site.Record.IsCopied = false, site.Record.IsCopied || isFromCopies
 			if running := site.Record.Operation; running != nil {
 				site.Record.Operation = new(*running)
@@ -249,12 +257,15 @@ func (s State) applyDecision(decision Decision, origin Origin) (State, error) {
 // getBaseVersion returns the latest version that did more than pause or resume the site.
 func (s SiteState) getBaseVersion() uint64 { return s.Version - s.ImmediateStepCount }
 
-// getBaseSerial returns the StepSerial of getBaseVersion. It requires Record.countsSteps, so that each later version took one serial.
+// getBaseSerial returns the StepSerial of getBaseVersion. It requires Record.countsSteps, so that each later version
+// took one serial.
 func (s SiteState) getBaseSerial() uint64 { return s.Record.StepSerial - s.ImmediateStepCount }
 
-// IsCommandCurrent reports whether command, which followed from the site at version, still does. A pause can only hold a route update, and none toward the source.
+// IsCommandCurrent reports whether command, which followed from the site at version, still does. A pause can only hold
+// a route update, and none toward the source.
 func (s SiteState) IsCommandCurrent(command *replication.Command, version uint64) bool {
-	return version == s.Version || (command.Route == nil || command.Route.Destination == s.Site.Source.Name) && s.hasOnlyPausedSince(version)
+	return version == s.Version || (command.Route == nil || command.Route.Destination == s.Site.Source.Name) &&
+		s.hasOnlyPausedSince(version)
 }
 
 // hasOnlyPausedSince reports whether version has been superseded, but only by pauses and resumes.
@@ -281,15 +292,19 @@ func (r Record) checkSuccessor(decision Decision) error {
 		return fmt.Errorf("seed %d precedes the decided seed %d", decision.Record.Seed, r.Seed)
 	case next == current:
 		return nil
-	case decision.Kind == DecisionAdopt && next.To.Epoch >= current.To.Epoch:
+	case decision.Kind == DecisionReconcile && next.To.Epoch >= current.To.Epoch:
 		return nil
 	case next.To.Epoch <= current.To.Epoch:
 		return fmt.Errorf("epoch %d does not follow the decided epoch %d", next.To.Epoch, current.To.Epoch)
 	case next.Kind == replication.Takeover:
 		return nil
-	case next.To.Primary != current.To.Primary && !slices.Contains([]replication.TransitionKind{replication.Promote, replication.Rollback, replication.ForcedRollback}, next.Kind):
+	case next.To.Primary != current.To.Primary &&
+		!slices.Contains([]replication.TransitionKind{
+			replication.Promote, replication.Rollback, replication.ForcedRollback,
+		}, next.Kind):
 		return fmt.Errorf("%s cannot move authority from %s to %s", next.Kind, current.To.Primary, next.To.Primary)
-	case next.Kind == replication.ForcedRollback && (current.Kind == replication.Promote || current.Kind == replication.Rollback):
+	case next.Kind == replication.ForcedRollback &&
+		(current.Kind == replication.Promote || current.Kind == replication.Rollback):
 		return nil
 	case next.Kind == replication.ForcedRollback && current.To.Mode != replication.ModeSync:
 		return fmt.Errorf("a forced rollback cannot follow %s: the source may lack acknowledged writes", current.Kind)
@@ -319,8 +334,10 @@ func (s State) storeSite(site SiteState) State {
 
 // FindProgress returns the durable progress of the operation submitted as id.
 func (s SiteState) FindProgress(id OperationID) (Progress, bool) {
-	if operation := s.Record.Operation; operation != nil && (operation.ID == id || slices.Contains(operation.Followers, id)) {
-		return Progress{ID: id, Site: s.Site.Name, Step: operation.Step, Outcome: OutcomeRunning, Wave: operation.Wave, IsQueued: operation.PreviousSite != "",
+	if operation := s.Record.Operation; operation != nil &&
+		(operation.ID == id || slices.Contains(operation.Followers, id)) {
+		return Progress{ID: id, Site: s.Site.Name, Step: operation.Step, Outcome: OutcomeRunning, Wave: operation.Wave,
+			IsQueued:   operation.PreviousSite != "",
 			TaskNumber: operation.TaskIndex + 1, TaskCount: len(operation.Tasks)}, true
 	}
 	for _, progress := range s.History {

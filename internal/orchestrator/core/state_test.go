@@ -23,7 +23,9 @@ func TestApplyRejectsDecisions(t *testing.T) {
 		"is stale":                  func(d *Decision) { d.Version-- },
 		"does not follow":           func(d *Decision) { d.Record.Transition.To.Primary = "old" },
 		"precedes the decided seed": func(d *Decision) { d.Record.Seed-- },
-		"before epoch 3 is applied": func(d *Decision) { d.Record.Transition.Kind, d.Record.Transition.To.Epoch = replication.Detach, 4 },
+		"before epoch 3 is applied": func(d *Decision) {
+			d.Record.Transition.Kind, d.Record.Transition.To.Epoch = replication.Detach, 4
+		},
 	} {
 		decision := Decision{Term: s.state.Term, Site: s.Name, Version: site.Version, Record: site.Record}
 		if _, err := s.state.Apply(Entry{Decision: &decision}); err != nil {
@@ -51,7 +53,8 @@ func TestPauseInvalidatesAProposedPromote(t *testing.T) {
 		t.Errorf("the promote returned %v after a pause, expected %v", err, ErrStaleDecision)
 	}
 	site := s.state.Sites[s.Name]
-	if site.IsCommandCurrent(&replication.Command{Route: &replication.RouteUpdate{}}, decision.Version) || !site.IsCommandCurrent(&replication.Command{Resume: 1}, decision.Version) {
+	if site.IsCommandCurrent(&replication.Command{Route: &replication.RouteUpdate{}}, decision.Version) ||
+		!site.IsCommandCurrent(&replication.Command{Resume: 1}, decision.Version) {
 		t.Error("expected the pause to supersede a route update, and no other command")
 	}
 }
@@ -62,23 +65,26 @@ func TestDecisionThatIgnoresPausesIsOrderedBeforeThem(t *testing.T) {
 		for order := range results {
 			s := newSimulation(t, 1)
 			s.runSteps("seed")
-			adopted := s.getRecord()
-			adopted.StepSerial += 10
+			reconciled := s.getRecord()
+			reconciled.StepSerial += 10
 			s.state = s.state.applyRestart(false)
-			adoption := Decision{Term: s.state.Term, Site: s.Name, Version: s.state.Sites[s.Name].Version, Kind: DecisionAdopt, Record: adopted, Pauses: true, IgnoresPause: true}
+			reconciliation := Decision{
+				Term: s.state.Term, Site: s.Name, Version: s.state.Sites[s.Name].Version, Kind: DecisionReconcile,
+				Record: reconciled, Pauses: true, IgnoresPause: true,
+			}
 			if order == 0 {
-				s.commitDecision(adoption) // Its second delivery is then stale.
+				s.commitDecision(reconciliation) // Its second delivery is then stale.
 			}
 			for step := range strings.FieldsSeq(steps) {
 				s.submitStep(step)
 			}
-			s.commitDecision(adoption)
+			s.commitDecision(reconciliation)
 			results[order] = s.state.Sites[s.Name]
 			// The steps' messages say whether the site was paused already.
 			results[order].ImmediateStepCount, results[order].History, results[order].Audit = 0, nil, nil
 		}
 		if difference := cmp.Diff(results[0], results[1]); difference != "" {
-			t.Errorf("the state depends on whether the adoption precedes %q:\n%s", steps, difference)
+			t.Errorf("the state depends on whether the reconciliation precedes %q:\n%s", steps, difference)
 		}
 	}
 }
@@ -86,7 +92,10 @@ func TestDecisionThatIgnoresPausesIsOrderedBeforeThem(t *testing.T) {
 func TestResumeWithAnotherPlanInvalidatesEveryDecision(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runSteps("seed")
-	decision := Decision{Term: s.state.Term, Site: s.Name, Version: s.state.Sites[s.Name].Version, Record: s.getRecord(), IgnoresPause: true}
+	decision := Decision{
+		Term: s.state.Term, Site: s.Name, Version: s.state.Sites[s.Name].Version, Record: s.getRecord(),
+		IgnoresPause: true,
+	}
 	s.plan.AsyncReverseMirror = true
 	s.submitStep("resume")
 	s.submitStep("pause")
@@ -122,7 +131,8 @@ func TestPauseSupersedesOnlyARouteUpdateTowardTheTarget(t *testing.T) {
 	s.runSteps("pause")
 	for _, destination := range []*fakeCluster{s.source, s.target} {
 		command := &replication.Command{Route: &replication.RouteUpdate{Destination: destination.Name}}
-		if isCurrent := s.state.Sites[s.Name].IsCommandCurrent(command, version); isCurrent != (destination == s.source) {
+		if isCurrent := s.state.Sites[s.Name].IsCommandCurrent(command,
+			version); isCurrent != (destination == s.source) {
 			t.Errorf("IsCommandCurrent = %t for destination %s", isCurrent, destination.Name)
 		}
 	}
@@ -130,13 +140,16 @@ func TestPauseSupersedesOnlyARouteUpdateTowardTheTarget(t *testing.T) {
 
 func TestApplyRejectsAForcedRollbackAfterDetach(t *testing.T) {
 	detached := Record{Applied: true, Transition: replication.Transition{
-		Kind: replication.Detach, From: 3, To: replication.Configuration{Epoch: 4, Primary: "new", Mode: replication.ModeAsync},
+		Kind: replication.Detach, From: 3,
+		To: replication.Configuration{Epoch: 4, Primary: "new", Mode: replication.ModeAsync},
 	}}
 	forced := Record{Transition: replication.Transition{
-		Kind: replication.ForcedRollback, From: 3, To: replication.Configuration{Epoch: 5, Primary: "old", Mode: replication.ModeAsync},
+		Kind: replication.ForcedRollback, From: 3,
+		To: replication.Configuration{Epoch: 5, Primary: "old", Mode: replication.ModeAsync},
 	}}
 	state := State{Sites: map[string]SiteState{"site": {Record: detached}}}
-	if _, err := state.Apply(Entry{Decision: &Decision{Site: "site", Record: forced}}); err == nil || errors.Is(err, ErrStaleDecision) {
+	if _, err := state.Apply(Entry{Decision: &Decision{Site: "site", Record: forced}}); err == nil ||
+		errors.Is(err, ErrStaleDecision) {
 		t.Fatalf("got error %v, expected an ordering error", err)
 	}
 }
@@ -168,7 +181,9 @@ func TestSubmissionValidation(t *testing.T) {
 		"takes no group":      func(s *Submission) { s.Step.Group = "billing" },
 		"takes no retire":     func(s *Submission) { s.Step.Retire = true },
 	} {
-		submission := Submission{ID: "id", Plan: newTestPlan(1), Sites: []string{"site-1"}, Step: Step{Action: ActionSeed}}
+		submission := Submission{
+			ID: "id", Plan: newTestPlan(1), Sites: []string{"site-1"}, Step: Step{Action: ActionSeed},
+		}
 		modify(&submission)
 		if err := submission.Validate(); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("got error %v, expected %q", err, expected)

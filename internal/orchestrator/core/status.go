@@ -124,7 +124,8 @@ type LogStall struct {
 }
 
 func (s LogStall) String() string {
-	return fmt.Sprintf("orchestrator replica %s has waited %s for its log to take an entry; check the replicas' disks", s.Replica, s.Age.Round(time.Second))
+	return fmt.Sprintf("orchestrator replica %s has waited %s for its log to take an entry; check the replicas' disks",
+		s.Replica, s.Age.Round(time.Second))
 }
 
 // describeOutage says why no step or recovery runs, or returns "".
@@ -163,7 +164,9 @@ func (o *Orchestration) GetLastEffectiveStep() *Progress {
 
 // DescribeOrchestration returns the site's orchestration state. progress is the latest Output.Progress.
 func (s SiteState) DescribeOrchestration(progress Progress) *Orchestration {
-	orchestration := &Orchestration{Record: s.Record, Site: s.Site, Settings: s.Settings, Paused: s.Paused, Watermark: s.Watermark}
+	orchestration := &Orchestration{
+		Record: s.Record, Site: s.Site, Settings: s.Settings, Paused: s.Paused, Watermark: s.Watermark,
+	}
 	orchestration.Operation = nil
 	if operation := s.Record.Operation; operation != nil {
 		if progress.ID != operation.ID {
@@ -199,50 +202,56 @@ func (s *SiteStatus) AddSiteFlag() {
 	}
 }
 
-// statusFacts is what a status is derived from. Its siteFacts are those of the orchestrator's gates.
-type statusFacts struct {
-	*siteFacts
+// observedStatus is what a status is derived from. Its observedSite are those of the orchestrator's gates.
+type observedStatus struct {
+	*observedSite
 	// applied ignores a transition that is decided and not yet applied.
-	applied      *siteFacts
+	applied      *observedSite
 	orchestrator OrchestratorView
 	// givenPlan is the caller's plan, which may differ from the running one.
 	givenPlan plan.SitePlan
 }
 
-func newStatusFacts(site plan.Site, settings plan.Settings, observation Observation, orchestrator OrchestratorView) *statusFacts {
-	f := &statusFacts{orchestrator: orchestrator, givenPlan: plan.SitePlan{Site: site, Settings: settings}}
+func newObservedStatus(
+	site plan.Site, settings plan.Settings, observation Observation, orchestrator OrchestratorView,
+) *observedStatus {
+	f := &observedStatus{orchestrator: orchestrator, givenPlan: plan.SitePlan{Site: site, Settings: settings}}
 	var record Record
-	if running := orchestrator.Orchestration; running != nil && running.Site.Source.Name == site.Source.Name && running.Site.Target.Name == site.Target.Name {
+	if running := orchestrator.Orchestration; running != nil && running.Site.Source.Name == site.Source.Name &&
+		running.Site.Target.Name == site.Target.Name {
 		record, settings = running.Record, running.Settings
-		if running.Site.Name != site.Name && newSiteFacts(site, settings, record, observation).isRecreated() {
+		if running.Site.Name != site.Name && newObservedSite(site, settings, record, observation).isRecreated() {
 			record = Record{}
 		}
 	}
 	settings = settings.ApplyDefaults()
 	undecided := record
 	undecided.Transition = replication.Transition{}
-	f.siteFacts, f.applied = newSiteFacts(site, settings, record, observation), newSiteFacts(site, settings, undecided, observation)
+	f.observedSite, f.applied = newObservedSite(site, settings, record, observation),
+		newObservedSite(site, settings, undecided, observation)
 	if orchestrator.Orchestration != nil {
 		f.watermark = orchestrator.Orchestration.Watermark
 	}
-	if f.needsAdoption() {
-		f.siteFacts = f.applied
+	if f.needsReconciliation() {
+		f.observedSite = f.applied
 	} else if record.Applied {
-		f.applied = f.siteFacts
+		f.applied = f.observedSite
 	}
 	return f
 }
 
 // isConfigurationKnown reports whether f.configuration is certainly the newest. A primary
 // that acknowledges writes proves that, and so does the absence of a newer one on both clusters.
-func (f *statusFacts) isConfigurationKnown() bool {
-	return f.configuration.Epoch > 0 && (f.isRetired() || f.orchestrator.HasLeader && !f.needsAdoption() ||
+func (f *observedStatus) isConfigurationKnown() bool {
+	return f.configuration.Epoch > 0 && (f.isRetired() || f.orchestrator.HasLeader && !f.needsReconciliation() ||
 		f.applied.describeWriteBlock() == "" || f.source.isHealthy() && f.target.isHealthy())
 }
 
 // DescribeSite returns the status of site. settings apply unless the orchestrator has a running plan for it.
-func DescribeSite(site plan.Site, settings plan.Settings, observation Observation, orchestrator OrchestratorView) SiteStatus {
-	f := newStatusFacts(site, settings, observation, orchestrator)
+func DescribeSite(
+	site plan.Site, settings plan.Settings, observation Observation, orchestrator OrchestratorView,
+) SiteStatus {
+	f := newObservedStatus(site, settings, observation, orchestrator)
 	status := SiteStatus{
 		Name: site.Name, Keyspace: f.getKeyspace(),
 		Epoch: f.configuration.Epoch, Mode: Unknown, IsMigrating: !f.isStandalone(), IsRetired: f.isRetired(),
@@ -276,7 +285,7 @@ func DescribeSite(site plan.Site, settings plan.Settings, observation Observatio
 		status.Next = "repair the source or the bridges to restore rollback, or continue without it: " + status.Next
 	}
 	routes := f.primary.latest.Control.Routes
-	if len(f.primary.fresh) == 0 {
+	if len(f.primary.recent) == 0 {
 		routes = f.standby.latest.Control.Routes
 	}
 	for _, group := range slices.Concat(site.ListGroups(), f.listUnplannedGroups()) {
@@ -285,23 +294,26 @@ func DescribeSite(site plan.Site, settings plan.Settings, observation Observatio
 		status.Groups = append(status.Groups, GroupStatus{
 			Route: routes.Get(group), Planned: slices.Contains(site.ListGroups(), group),
 			SourceClientCount: sourceCount, TargetClientCount: targetCount,
-			UnresponsiveCount: source.UnresponsiveCount + target.UnresponsiveCount, WatchCount: source.WatchCount + target.WatchCount,
+			UnresponsiveCount: source.UnresponsiveCount + target.UnresponsiveCount,
+			WatchCount:        source.WatchCount + target.WatchCount,
 		})
 	}
 	return status
 }
 
-// getEffectiveLink returns the primary's link, as broken if the standby takes no changes. The primary itself only keeps retaining them.
-func (f *siteFacts) getEffectiveLink() *replication.Link {
+// getEffectiveLink returns the primary's link, as broken if the standby takes no changes. The primary itself only keeps
+// retaining them.
+func (f *observedSite) getEffectiveLink() *replication.Link {
 	link, phase := *f.primary.getLink(), f.standby.getPhase()
-	if link.State == replication.LinkFollowing && (phase == replication.PhaseFenced || phase == replication.PhaseEmpty) ||
+	if link.State == replication.LinkFollowing &&
+		(phase == replication.PhaseFenced || phase == replication.PhaseEmpty) ||
 		link.IsRetaining() && f.checkQuarantineIsFinal() != nil {
 		link.State = replication.LinkBroken
 	}
 	return &link
 }
 
-func (f *statusFacts) describeStepWarning() string {
+func (f *observedStatus) describeStepWarning() string {
 	orchestration := f.orchestrator.Orchestration
 	switch outage := f.orchestrator.describeOutage(); {
 	case orchestration == nil:
@@ -318,7 +330,7 @@ func (f *statusFacts) describeStepWarning() string {
 }
 
 // describeUndoneStep says which effect of the finished step a recovery has reversed, or returns "".
-func (f *siteFacts) describeUndoneStep(step Step, groups []string) string {
+func (f *observedSite) describeUndoneStep(step Step, groups []string) string {
 	if (step.Action == ActionPromote || step.Action == ActionRun) && f.primary == f.source {
 		return fmt.Sprintf("undone: cluster %s is the primary again", f.source.Name)
 	}
@@ -330,15 +342,16 @@ func (f *siteFacts) describeUndoneStep(step Step, groups []string) string {
 	return ""
 }
 
-func (c *clusterFacts) describeCluster() ClusterStatus {
+func (c *observedCluster) describeCluster() ClusterStatus {
 	status := ClusterStatus{
-		Name: c.Name, Version: c.Version.String(), Healthy: c.isHealthy(), Phase: describePhase(c.latest), Epoch: c.getEpoch(),
+		Name: c.Name, Version: c.Version.String(), Healthy: c.isHealthy(), Phase: describePhase(c.latest),
+		Epoch:          c.getEpoch(),
 		ReadyNodeCount: c.countReadyNodes(), NodeCount: len(c.Endpoints), WriteLatency: c.getWriteLatency(),
-		Revision: c.latest.Released.Revision, KeyCount: c.latest.KeyCount, LeaseCount: c.latest.LeaseCount,
+		Revision: c.latest.Visible.Revision, KeyCount: c.latest.KeyCount, LeaseCount: c.latest.LeaseCount,
 		Leader: c.leaderName, UnmanagedClients: c.listUnmanagedClients(),
 	}
 	switch {
-	case len(c.fresh) == 0:
+	case len(c.recent) == 0:
 		status.Phase = Unknown
 	case c.countVoters() == 0:
 		status.Phase = "recovering" // A node looks empty until it has replayed its log.
@@ -353,12 +366,13 @@ func (c *clusterFacts) describeCluster() ClusterStatus {
 	return status
 }
 
-func (f *siteFacts) describeWriteBlock() string {
+func (f *observedSite) describeWriteBlock() string {
 	if failed := f.checkPrimary(); failed != nil {
 		return failed.reason
 	}
 	if age := f.primary.getLogWriteAge(); age > StallTimeout {
-		return fmt.Sprintf("the disks of cluster %s have completed no log write on a quorum for %s", f.primary.Name, roundDuration(age))
+		return fmt.Sprintf("the disks of cluster %s have completed no log write on a quorum for %s", f.primary.Name,
+			roundDuration(age))
 	}
 	stall := max(f.primary.getContactAge(), f.primary.getLag())
 	if f.configuration.Mode == replication.ModeSync && stall > maxContactAge {
@@ -367,8 +381,8 @@ func (f *siteFacts) describeWriteBlock() string {
 	return ""
 }
 
-// countUnacknowledgedRevisions does not count the revisions that a jump has skipped.
-func (f *siteFacts) countUnacknowledgedRevisions() kv.Revision {
+// countUnacknowledgedRevisions does not count the revisions that a revision bump has skipped.
+func (f *observedSite) countUnacknowledgedRevisions() kv.Revision {
 	position, acknowledged := f.primary.latest.Position, f.primary.latest.Acknowledged
 	if !f.primary.getLink().IsRetaining() || position.Sequence <= acknowledged.Sequence {
 		return 0
@@ -376,10 +390,11 @@ func (f *siteFacts) countUnacknowledgedRevisions() kv.Revision {
 	return min(position.Revision-acknowledged.Revision, kv.Revision(position.Sequence-acknowledged.Sequence))
 }
 
-func (f *siteFacts) suggestCommand(orchestration *Orchestration) string {
+func (f *observedSite) suggestCommand(orchestration *Orchestration) string {
 	switch {
 	case f.isAsyncPrimaryLost():
-		return fmt.Sprintf("bring back cluster %s; only if it is lost for good, %s", f.primary.Name, f.describeOverride(f.standby))
+		return fmt.Sprintf("bring back cluster %s; only if it is lost for good, %s", f.primary.Name,
+			f.describeOverride(f.standby))
 	case orchestration != nil && orchestration.Paused:
 		return "cutover resume"
 	case f.findInstruction() != nil:

@@ -24,10 +24,13 @@ func TestStatusAfterAForcedRollback(t *testing.T) {
 		s.runFor(5 * time.Second)
 		status := s.describeSite()
 		if status.Link != Unknown || status.Lag != nil || !hasAlertKind(status, AlertMirrorUnknown) {
-			t.Errorf("%v: the link is %s with the alerts %v, expected an unknown mirror", steps, status.Link, status.Alerts)
+			t.Errorf("%v: the link is %s with the alerts %v, expected an unknown mirror", steps, status.Link,
+				status.Alerts)
 		}
-		if status.Target.Phase != "no quorum" || status.Rollback != RollbackUnnecessary || !strings.HasPrefix(status.StepWarning, "undone") {
-			t.Errorf("%v: the target is %s, the rollback %s and the step warning %q", steps, status.Target.Phase, status.Rollback, status.StepWarning)
+		if status.Target.Phase != "no quorum" || status.Rollback != RollbackUnnecessary ||
+			!strings.HasPrefix(status.StepWarning, "undone") {
+			t.Errorf("%v: the target is %s, the rollback %s and the step warning %q", steps, status.Target.Phase,
+				status.Rollback, status.StepWarning)
 		}
 		s.expectOutcome(s.submitStep("rollback all"), OutcomeDone, "already done")
 	}
@@ -75,11 +78,15 @@ func TestStatusShowsThatTheOrchestratorCannotAct(t *testing.T) {
 	s.runSteps("seed", "promote")
 	s.submitStep("move billing")
 	s.runFor(time.Second)
-	for _, view := range []OrchestratorView{{}, {HasLeader: true, LogStall: &LogStall{Replica: "o1", Age: time.Minute}, FullDiskReplicas: []string{"o1"}}} {
+	for _, view := range []OrchestratorView{
+		{}, {HasLeader: true, LogStall: &LogStall{Replica: "o1", Age: time.Minute}, FullDiskReplicas: []string{"o1"}},
+	} {
 		view.Orchestration = s.getOrchestratorView().Orchestration
 		status := DescribeSite(s.Site, s.plan.Settings, s.views, view)
-		if status.Rollback != RollbackUnavailable || !strings.HasPrefix(status.StepWarning, "stalled") || hasAlertKind(status, AlertDiskFull) != view.HasLeader {
-			t.Errorf("with HasLeader=%t the rollback is %s, the step warning %q and the alerts %v", view.HasLeader, status.Rollback, status.StepWarning, status.Alerts)
+		if status.Rollback != RollbackUnavailable || !strings.HasPrefix(status.StepWarning, "stalled") ||
+			hasAlertKind(status, AlertDiskFull) != view.HasLeader {
+			t.Errorf("with HasLeader=%t the rollback is %s, the step warning %q and the alerts %v", view.HasLeader,
+				status.Rollback, status.StepWarning, status.Alerts)
 		}
 	}
 }
@@ -92,7 +99,8 @@ func TestReplicaWithoutALeaderAgreesWithTheCommand(t *testing.T) {
 		expected := DescribeSite(s.Site, s.plan.Settings, s.views, OrchestratorView{})
 		for _, view := range views {
 			actual := DescribeSite(s.Site, s.plan.Settings, s.views, view)
-			if actual.Primary != expected.Primary || actual.WritesBlocked != expected.WritesBlocked || !slices.Equal(actual.Alerts, expected.Alerts) {
+			if actual.Primary != expected.Primary || actual.WritesBlocked != expected.WritesBlocked ||
+				!slices.Equal(actual.Alerts, expected.Alerts) {
 				t.Errorf("the replica's status is %+v, expected %+v", actual, expected)
 			}
 		}

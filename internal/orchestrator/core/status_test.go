@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func (s *simulation) getOrchestratorView() OrchestratorView {
@@ -33,7 +34,8 @@ func TestSuggestedCommandsCompleteTheMigration(t *testing.T) {
 		s.runSteps(expected)
 	}
 	status := s.describeSite()
-	if status.Next != "" || status.Primary != "new" || status.RollbackBlocked == "" || status.Groups[0].TargetClientCount != 10_000 {
+	if status.Next != "" || status.Primary != "new" || status.RollbackBlocked == "" ||
+		status.Groups[0].TargetClientCount != 10_000 {
 		t.Fatalf("status after retire is %+v", status)
 	}
 }
@@ -44,13 +46,15 @@ func TestStatusWithoutOrchestratorOrClusters(t *testing.T) {
 	s.state, s.target.down = State{}, true
 	s.runFor(2 * time.Second)
 	status := DescribeSite(s.Site, s.plan.Settings, s.views, OrchestratorView{})
-	if status.Mode != Unknown || status.Epoch != 3 || !strings.Contains(status.WritesBlocked, "0 of 5") || status.Rollback != RollbackUnavailable || status.Groups[0].Home != "new" {
+	if status.Mode != Unknown || status.Epoch != 3 || !strings.Contains(status.WritesBlocked, "0 of 5") ||
+		status.Rollback != RollbackUnavailable || status.Groups[0].Home != "new" {
 		t.Errorf("status without the target is %+v", status)
 	}
 	s.source.down = true
 	s.runFor(2 * time.Second)
 	status = DescribeSite(s.Site, s.plan.Settings, s.views, OrchestratorView{})
-	if status.Primary != "" || status.Mode != "unknown" || len(status.Source.Problems) != 5 || status.RollbackBlocked == "" {
+	if status.Primary != "" || status.Mode != "unknown" || len(status.Source.Problems) != 5 ||
+		status.RollbackBlocked == "" {
 		t.Errorf("status without both clusters is %+v", status)
 	}
 }
@@ -62,8 +66,10 @@ func TestDryRunReportsWhatWouldMove(t *testing.T) {
 	s.runFor(time.Second)
 	report := RunPreflight(s.Site, s.plan.Settings, s.views, Step{Action: ActionRun, Retire: true})
 	for _, expected := range []string{
-		"10000 clients, 100000 watches, 60 leases", "{node warning 127.0.0.1:1015 does not answer}", "{seed already done}",
-		"{move billing move 10000 clients with 100000 watches", "{move routing already done}", "{retire drop cluster old",
+		"10000 clients, 100000 watches, 60 leases", "{node warning 127.0.0.1:1015 does not answer}",
+		"{seed already done}",
+		"{move billing move 10000 clients with 100000 watches", "{move routing already done}",
+		"{retire drop cluster old",
 	} {
 		if text := fmt.Sprint(report); !strings.Contains(text, expected) || report.HasFailed() {
 			t.Errorf("report is %s, expected it to pass with %q", text, expected)
@@ -96,7 +102,8 @@ func TestStatusShowsADetachWhoseTargetIsDown(t *testing.T) {
 	s.source.down, s.target.down = false, true
 	s.runFor(time.Second)
 	status := s.describeSite()
-	if status.Epoch != 4 || status.Mode != "async" || status.Link != "unknown" || status.RollbackBlocked == "" || status.WritesBlocked == "" {
+	if status.Epoch != 4 || status.Mode != "async" || status.Link != "unknown" || status.RollbackBlocked == "" ||
+		status.WritesBlocked == "" {
 		t.Errorf("status is %+v, expected the decided epoch 4 without a rollback", status)
 	}
 	s.expectOutcome(s.submitStep("rollback all"), OutcomeRefused, status.RollbackBlocked)
@@ -116,7 +123,8 @@ func TestStatusOfAMirrorThatNobodyReports(t *testing.T) {
 		inject(s)
 		s.runFor(2 * time.Second)
 		status := s.describeSite()
-		if status.Link != Unknown || status.IsMirroring || status.Lag != nil || status.LagRevisions != nil || len(status.Alerts) != 1 || status.Alerts[0].Kind != AlertMirrorUnknown {
+		if status.Link != Unknown || status.IsMirroring || status.Lag != nil || status.LagRevisions != nil ||
+			len(status.Alerts) != 1 || status.Alerts[0].Kind != AlertMirrorUnknown {
 			t.Errorf("%s: status is %+v, expected an unknown mirror and its alert", name, status)
 		}
 	}
@@ -127,7 +135,8 @@ func TestRollbackIsUnavailableWithoutAnOrchestratorLeader(t *testing.T) {
 	s.runSteps("run")
 	view := s.getOrchestratorView()
 	view.HasLeader = false
-	if status := DescribeSite(s.Site, s.plan.Settings, s.views, view); status.Mode != "sync" || status.Rollback != RollbackUnavailable {
+	if status := DescribeSite(s.Site, s.plan.Settings, s.views, view); status.Mode != "sync" ||
+		status.Rollback != RollbackUnavailable {
 		t.Errorf("status is %+v, expected sync mode without a rollback", status)
 	}
 	s.source.down = true
@@ -140,6 +149,7 @@ func TestRollbackIsUnavailableWithoutAnOrchestratorLeader(t *testing.T) {
 }
 
 func TestStatusPredictsTheOutcomeOfARollback(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	faults := map[string]func(*simulation){
 		"none":          func(*simulation) {},
 		"source down":   func(s *simulation) { s.source.down = true },
@@ -148,13 +158,16 @@ func TestStatusPredictsTheOutcomeOfARollback(t *testing.T) {
 		"target hidden": func(s *simulation) { s.target.hidden = true },
 		"link down":     func(s *simulation) { s.linkDown = true },
 		"all repaired": func(s *simulation) {
-			s.source.down, s.target.down, s.source.hidden, s.target.hidden, s.linkDown = false, false, false, false, false
+			s.source.down, s.target.down, s.source.hidden, s.target.hidden, s.linkDown = false, false, false, false,
+				false
 		},
 		"source repaired": func(s *simulation) { s.source.down, s.source.hidden = false, false },
 		"log erased":      func(s *simulation) { s.eraseLog() },
 	}
 	counts := map[RollbackState]int{}
-	for _, steps := range [][]string{{"preflight"}, {"seed", "move billing"}, {"seed", "promote"}, {"run"}, {"run --retire"}} {
+	for _, steps := range [][]string{
+		{"preflight"}, {"seed", "move billing"}, {"seed", "promote"}, {"run"}, {"run --retire"},
+	} {
 		for _, firstName := range []string{"source down", "target down", "target hidden", "link down"} {
 			for secondName, second := range faults {
 				s := newSimulation(t, 1)
@@ -165,9 +178,11 @@ func TestStatusPredictsTheOutcomeOfARollback(t *testing.T) {
 				}
 				status := s.describeSite()
 				progress := s.waitForOutcome(s.Name, s.submitStep("rollback all"))
-				if counts[status.Rollback]++; (status.Rollback == RollbackUnavailable) != (progress.Outcome != OutcomeDone) {
+				counts[status.Rollback]++
+				if (status.Rollback == RollbackUnavailable) != (progress.Outcome != OutcomeDone) {
 					t.Errorf("%v, %s, %s: status says %s (%s), and the rollback is %s: %s",
-						steps, firstName, secondName, status.Rollback, status.RollbackBlocked, progress.Outcome, progress.Message)
+						steps, firstName, secondName, status.Rollback, status.RollbackBlocked, progress.Outcome,
+						progress.Message)
 				}
 			}
 		}
@@ -179,25 +194,30 @@ func TestStatusPredictsTheOutcomeOfARollback(t *testing.T) {
 
 func TestSuggestedCommandsQuoteNames(t *testing.T) {
 	for group, expected := range map[string]string{
-		"a$(echo RAN)": `cutover move --site 'eu west' 'a$(echo RAN)'`, "cutover seed": `cutover move --site 'eu west' 'cutover seed'`,
-		"--json": `cutover move --site 'eu west' -- --json`,
+		"a$(echo RAN)": `cutover move --site 'eu west' 'a$(echo RAN)'`,
+		"cutover seed": `cutover move --site 'eu west' 'cutover seed'`,
+		"--json":       `cutover move --site 'eu west' -- --json`,
 	} {
 		s := newSimulation(t, 1)
 		s.groupSizes[group] = 1
 		s.runSteps("run")
 		status := s.describeSite()
 		status.Name = "eu west"
-		if status.AddSiteFlag(); status.Next != expected {
+		status.AddSiteFlag()
+		if status.Next != expected {
 			t.Errorf("the next command is %q, expected %q", status.Next, expected)
 		}
 	}
 }
 
 func TestStatusAlertsToTheDatabaseSize(t *testing.T) {
-	for databaseBytes, expected := range map[int64][]AlertKind{850: nil, 851: {AlertDatabaseNearlyFull}, 1000: {AlertDatabaseFull}} {
+	for databaseBytes, expected := range map[int64][]AlertKind{
+		850: nil, 851: {AlertDatabaseNearlyFull}, 1000: {AlertDatabaseFull},
+	} {
 		s := newSimulation(t, 1)
 		s.source.modifyStatus = func(status *replication.Status) {
-			if status.DatabaseBytes, status.MaxDatabaseBytes = databaseBytes, 2000; status.Node == "n3" {
+			status.DatabaseBytes, status.MaxDatabaseBytes = databaseBytes, 2000
+			if status.Node == "n3" {
 				status.MaxDatabaseBytes = 1000
 			}
 		}
@@ -212,8 +232,11 @@ func TestStatusAlertsToTheDatabaseSize(t *testing.T) {
 }
 
 func TestEachSuggestedCommandGetsTheSiteFlag(t *testing.T) {
-	next := "cutover " + Step{Action: ActionRecover, Primary: "a b"}.String() + ", which loses writes; or " + commandStatus
-	if actual, expected := addSiteFlag(next, "eu"), "cutover recover --site eu --primary 'a b', which loses writes; or cutover status --site eu --watch"; actual != expected {
+	next := "cutover " + Step{Action: ActionRecover, Primary: "a b"}.String() + ", which loses writes; or " +
+		commandStatus
+	if actual, expected := addSiteFlag(next, "eu"),
+		"cutover recover --site eu --primary 'a b', which loses writes; or cutover status --site eu --watch"; actual !=
+		expected {
 		t.Errorf("got %q, expected %q", actual, expected)
 	}
 }

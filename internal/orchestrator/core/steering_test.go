@@ -34,7 +34,8 @@ func TestCanaryWhoseClientsVanishIsMovedBack(t *testing.T) {
 				s.expectOutcome(id, OutcomeDone)
 				return
 			}
-			s.expectOutcome(id, OutcomeInterrupted, fmt.Sprintf(`group "routing"'s responsive clients fell from 20 to %d`, test.remainingCount))
+			s.expectOutcome(id, OutcomeInterrupted,
+				fmt.Sprintf(`group "routing"'s responsive clients fell from 20 to %d`, test.remainingCount))
 			s.expectHome("routing", "old")
 			s.expectHome("billing", "old")
 		})
@@ -71,7 +72,8 @@ func TestFailingHookStopsItsTaskAndNoRollback(t *testing.T) {
 		t.Run(string(task), func(t *testing.T) {
 			s := newHookSimulation(t, task)
 			progress := s.waitForOutcome(s.Name, s.submitStep("run --retire"))
-			if progress.Outcome == OutcomeDone || !strings.Contains(progress.Message, `hook "check" fails: status 503`) {
+			if progress.Outcome == OutcomeDone ||
+				!strings.Contains(progress.Message, `hook "check" fails: status 503`) {
 				t.Fatalf("the run ended as %+v", progress)
 			}
 			if transitions := strings.Join(s.listTransitions(), " "); transitions != expectedTransitions {
@@ -91,11 +93,13 @@ func TestHookIsAskedAboutEachTaskAndAgainAfterAPause(t *testing.T) {
 	s.runSteps("run --retire")
 	var asked []string
 	for _, command := range s.commands {
-		if call := command.Hook; call != nil && (len(asked) == 0 || asked[len(asked)-1] != Task{call.Task, call.Group}.String()) {
+		if call := command.Hook; call != nil &&
+			(len(asked) == 0 || asked[len(asked)-1] != Task{call.Task, call.Group}.String()) {
 			asked = append(asked, Task{call.Task, call.Group}.String())
 		}
 	}
-	if actual := strings.Join(asked, ", "); actual != "seed, move billing, bake billing, move routing, bake routing, promote, bake, retire" {
+	if actual := strings.Join(asked,
+		", "); actual != "seed, move billing, bake billing, move routing, bake routing, promote, bake, retire" {
 		t.Errorf("the hook was asked about %s", actual)
 	}
 
@@ -127,7 +131,8 @@ func TestPreviewAgreesWithEachStepAndChangesNothing(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runFor(time.Second)
 	for _, text := range []string{
-		"promote", "rollback all", "retire", "seed", "move nobody", "move billing", "retire", "pause", "promote", "resume",
+		"promote", "rollback all", "retire", "seed", "move nobody", "move billing", "retire", "pause", "promote",
+		"resume",
 		"promote", "rollback all", "promote", "cancel", "seed",
 		"promote", "recover --primary old", "rollback routing", "move all", "retire", "rollback all", "cancel",
 	} {

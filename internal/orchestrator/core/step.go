@@ -38,7 +38,8 @@ type Step struct {
 	Group string `json:"group,omitempty"`
 	// Retire makes ActionRun end with a retire.
 	Retire bool `json:"retire,omitempty"`
-	// ActionRecover either makes the cluster named Primary take over, or erases a quarantined standby that alone holds Discard.
+	// ActionRecover either makes the cluster named Primary take over, or erases a quarantined standby that alone holds
+	// Discard.
 	Primary kv.ClusterName `json:"primary,omitempty"`
 	Discard RevisionRange  `json:"discard,omitzero"`
 	// With Primary, the operator may state that the cluster named Destroyed will not run again,
@@ -79,8 +80,8 @@ func (s Step) String() string {
 	return string(s.Action)
 }
 
-// isSameAs reports whether a submission of other repeats s. It ignores the operator's statements, as a replica of v0.2.0
-// does, so both apply an entry alike. ReviewSubmission refuses a repetition with other statements.
+// isSameAs reports whether a submission of other repeats s. It ignores the operator's statements, as a replica of
+// v0.2.0 does, so both apply an entry alike. ReviewSubmission refuses a repetition with other statements.
 func (s Step) isSameAs(other Step) bool {
 	s.Destroyed, s.LongestTTL = other.Destroyed, other.LongestTTL
 	return s == other

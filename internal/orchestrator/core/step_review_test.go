@@ -13,7 +13,9 @@ func TestStoppingStepsReachASiteThatThePlanRenames(t *testing.T) {
 	s.plan.Sites[0].Name = "renamed"
 	for _, step := range []Step{{Action: ActionPause}, {Action: ActionCancel}, {Action: ActionCancel}} {
 		id := OperationID(step.Action) // The second cancel is a retry.
-		s.state, _ = s.state.Apply(Entry{Submission: &Submission{ID: id, Plan: s.plan, Sites: []string{"renamed", "site-2"}, Step: step}})
+		s.state, _ = s.state.Apply(Entry{
+			Submission: &Submission{ID: id, Plan: s.plan, Sites: []string{"renamed", "site-2"}, Step: step},
+		})
 		for _, name := range []string{"site-1", "site-2"} {
 			if progress := s.waitForOutcome(name, id); progress.Outcome != OutcomeDone || !s.state.Sites[name].Paused {
 				t.Fatalf("%s on %s is %+v, expected it done and the site paused", step, name, progress)
@@ -47,9 +49,12 @@ func TestRefusedStepKeepsTheClustersOfAnIdleSite(t *testing.T) {
 		} else {
 			planned.Target.Version = codec.V1
 		}
-		s.state, _ = s.state.Apply(Entry{Submission: &Submission{ID: "a", Plan: s.plan, Sites: []string{s.Name}, Step: Step{Action: ActionRun}}})
+		s.state, _ = s.state.Apply(Entry{
+			Submission: &Submission{ID: "a", Plan: s.plan, Sites: []string{s.Name}, Step: Step{Action: ActionRun}},
+		})
 		s.expectOutcome("a", OutcomeRefused, "nothing changed")
-		if site := s.state.Sites[s.Name]; expected.hasOtherEndpoints(site.Site) || site.Record.Transition != expected.Record.Transition {
+		if site := s.state.Sites[s.Name]; expected.hasOtherEndpoints(site.Site) ||
+			site.Record.Transition != expected.Record.Transition {
 			t.Errorf("the site has plan %+v and record %+v, expected those of the retire", site.Site, site.Record)
 		}
 	}
@@ -91,15 +96,15 @@ func TestPauseOfLogFormat2ReachesTheClusters(t *testing.T) {
 	s.runUntil("the source stores the pause", func() bool { return s.source.control.LastStep.IsPaused })
 }
 
-func TestPauseReturnsWithAClusterThatTheAdoptionMissed(t *testing.T) {
+func TestPauseReturnsWithAClusterThatTheReconciliationMissed(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runSteps("seed")
-	backup, stamp := s.state, s.source.control.LastStep
+	backup, summary := s.state, s.source.control.LastStep
 	s.runSteps("pause")
 	s.runFor(time.Second)
-	s.source.control.LastStep, s.target.down, s.views = stamp, true, Observation{}
+	s.source.control.LastStep, s.target.down, s.views = summary, true, Observation{}
 	s.restoreLog(backup)
-	s.runUntil("the adoption ends", func() bool { return !s.getRecord().IsUnproven })
+	s.runUntil("the reconciliation ends", func() bool { return !s.getRecord().IsUnverified })
 	s.target.down = false
 	s.runUntil("the pause returns", func() bool { return s.state.Sites[s.Name].Paused })
 	s.runSteps("resume", "run")
@@ -138,7 +143,8 @@ func TestUndoneWarningIgnoresTheGivenPlan(t *testing.T) {
 	s.runFor(time.Second)
 	next := s.Site
 	next.Source, next.Target.Name = next.Target, "third"
-	if warning := DescribeSite(next, s.plan.Settings, Observation{RoleSource: s.views[RoleTarget]}, s.getOrchestratorView()).StepWarning; warning != "" {
+	if warning := DescribeSite(next, s.plan.Settings, Observation{RoleSource: s.views[RoleTarget]},
+		s.getOrchestratorView()).StepWarning; warning != "" {
 		t.Errorf("StepWarning with the next plan is %q, expected none", warning)
 	}
 }
@@ -156,16 +162,21 @@ func TestRefusedStepUnderANewNameKeepsTheRetiredSite(t *testing.T) {
 	expected, planned := s.state.Sites[s.Name], &s.plan.Sites[0]
 	planned.Name, planned.Source, planned.Target = "renamed", planned.Target, s.newSpareCluster().Cluster
 	planned.Target.Name = "third"
-	state, err := s.state.Apply(Entry{Submission: &Submission{ID: "a", Plan: s.plan, Sites: []string{planned.Name}, Step: Step{Action: ActionSeed}}})
+	state, err := s.state.Apply(Entry{
+		Submission: &Submission{ID: "a", Plan: s.plan, Sites: []string{planned.Name}, Step: Step{Action: ActionSeed}},
+	})
 	if err != nil {
 		t.Fatal(err)
 	}
 	renamed := state.Sites[planned.Name]
-	if state, err = state.Apply(Entry{Decision: &Decision{Term: state.Term, Site: planned.Name, Version: renamed.Version, Record: renamed.Record, Outcome: OutcomeRefused}}); err != nil {
+	if state, err = state.Apply(Entry{Decision: &Decision{Term: state.Term, Site: planned.Name,
+		Version: renamed.Version, Record: renamed.Record, Outcome: OutcomeRefused}}); err != nil {
 		t.Fatal(err)
 	}
 	name := expected.Site.Name
-	if active := state.ListActiveSites(); len(active) != 1 || active[0] != name || state.Sites[name].Record.Transition != expected.Record.Transition {
-		t.Errorf("the active sites are %v, and %s has record %+v; expected only that site, with the record of the retire", active, name, state.Sites[name].Record)
+	if active := state.ListActiveSites(); len(active) != 1 || active[0] != name ||
+		state.Sites[name].Record.Transition != expected.Record.Transition {
+		t.Errorf("the active sites are %v, and %s has record %+v; "+
+			"expected only that site, with the record of the retire", active, name, state.Sites[name].Record)
 	}
 }

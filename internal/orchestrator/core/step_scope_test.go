@@ -17,8 +17,10 @@ func TestRunningStepMovesTheGroupsOfAReplacedPlan(t *testing.T) {
 			s.runSteps("resume")
 			s.expectOutcome(id, OutcomeDone, `"billing" is on new`)
 			for _, group := range []string{"billing", "routing", "added"} {
-				if actual, expected := s.getRoute(group).Home == s.target.Name, slices.Contains(groups, group); actual != expected {
-					t.Errorf("%s with groups %v: group %s has moved: %t, expected %t", step, groups, group, actual, expected)
+				if actual, expected := s.getRoute(group).Home == s.target.Name,
+					slices.Contains(groups, group); actual != expected {
+					t.Errorf("%s with groups %v: group %s has moved: %t, expected %t", step, groups, group, actual,
+						expected)
 				}
 			}
 		}
@@ -115,7 +117,8 @@ func TestRepeatedRunFollowsAfterAFinishedSiteHasForgottenIt(t *testing.T) {
 	s := newSimulation(t, 3)
 	s.runSteps("run")
 	s.runFor(time.Second)
-	if queued := s.state.Sites["site-3"].Record.Operation; !slices.Equal(queued.listPredecessors(), []string{"site-2"}) {
+	if queued := s.state.Sites["site-3"].Record.Operation; !slices.Equal(queued.listPredecessors(),
+		[]string{"site-2"}) {
 		t.Fatalf("the third site's operation is %+v, expected it to wait only for the second", queued)
 	}
 	for range maxHistoryCount {

@@ -26,11 +26,15 @@ func TestMigrateRollBackAndMigrateAgain(t *testing.T) {
 func TestRepeatedStepChangesNothing(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.expectOutcome(s.submitStep("rollback all"), OutcomeDone, "already done")
-	for _, step := range []string{"seed", "move billing", "move all", "promote", "rollback all", "cancel", "run --retire", "retire"} {
+	for _, step := range []string{
+		"seed", "move billing", "move all", "promote", "rollback all", "cancel", "run --retire", "retire",
+	} {
 		s.runSteps(step)
 		commandCount := len(s.commands)
 		s.expectOutcome(s.submitStep(step), OutcomeDone, "already")
-		if slices.ContainsFunc(s.commands[commandCount:], func(command Command) bool { return command.Execute != nil }) {
+		if slices.ContainsFunc(s.commands[commandCount:], func(command Command) bool {
+			return command.Execute != nil
+		}) {
 			t.Fatalf("repeating %s sent a command", step)
 		}
 	}
@@ -45,9 +49,14 @@ func TestGatesRefuseBeforeAnyEffect(t *testing.T) {
 		steps    []string
 		expected []string
 	}{
-		{"not seeded", nil, nil, []string{"move all", "promote", "verify"}, []string{"has not been seeded", "cutover seed"}},
-		{"lag", []string{"seed"}, stallMirror, []string{"move all", "promote", "verify"}, []string{"mirror lag", "gates.max_lag 500ms"}},
-		{"source unhealthy on the way back", []string{"run"}, func(s *simulation) { s.source.hidden = true; s.runFor(time.Second) },
+		{"not seeded", nil, nil, []string{"move all", "promote", "verify"},
+			[]string{"has not been seeded", "cutover seed"}},
+		{"lag", []string{"seed"}, stallMirror, []string{"move all", "promote", "verify"},
+			[]string{"mirror lag", "gates.max_lag 500ms"}},
+		{"source unhealthy on the way back", []string{"run"}, func(s *simulation) {
+			s.source.hidden = true
+			s.runFor(time.Second)
+		},
 			[]string{"rollback routing", "rollback all"}, []string{"old has 0 of 5 nodes"}},
 		{"no way back", []string{"seed"}, func(s *simulation) {
 			s.plan.Gates.MaxLag = new(time.Hour)
@@ -55,23 +64,45 @@ func TestGatesRefuseBeforeAnyEffect(t *testing.T) {
 			s.runFor(2 * time.Second)
 		},
 			[]string{"move all", "promote"}, []string{"the way back does not work", "limit is 1s"}},
-		{"no target quorum", []string{"seed"}, func(s *simulation) { s.target.deadNodeCount = 3; s.runFor(time.Second) },
+		{"no target quorum", []string{"seed"}, func(s *simulation) {
+			s.target.deadNodeCount = 3
+			s.runFor(time.Second)
+		},
 			[]string{"move all", "promote", "seed", "preflight"}, []string{"new has 2 of 5 nodes ready and needs 3"}},
-		{"unverified", []string{"seed"}, func(s *simulation) { s.eraseLog(); s.runSteps("resume"); s.target.failsScans = true },
+		{"unverified", []string{"seed"}, func(s *simulation) {
+			s.eraseLog()
+			s.runSteps("resume")
+			s.target.failsScans = true
+		},
 			[]string{"move all", "promote"}, []string{"seed 1 is unverified", "cutover verify"}},
-		{"unknown group", []string{"seed"}, nil, []string{"move biling", "rollback biling"}, []string{`"biling"`, "billing, routing"}},
+		{"unknown group", []string{"seed"}, nil, []string{"move biling", "rollback biling"},
+			[]string{`"biling"`, "billing, routing"}},
 		{"foreign target", nil, func(s *simulation) {
-			s.target.control = replication.Control{Phase: replication.PhaseReady, Configuration: replication.Configuration{Epoch: 9, Primary: "new"}}
+			s.target.control = replication.Control{
+				Phase: replication.PhaseReady, Configuration: replication.Configuration{Epoch: 9, Primary: "new"},
+			}
 		}, []string{"seed", "preflight", "run"}, []string{"a keyspace of its own", "only if its data is disposable"}},
-		{"disk", nil, func(s *simulation) { s.target.freeDiskBytes = 1 << 20 }, []string{"seed", "run"}, []string{"2.0 MiB of free disk space"}},
-		{"version", nil, func(s *simulation) { s.target.Version = codec.V1 }, []string{"seed", "preflight"}, []string{"is a v1 node", "expects v2"}},
-		{"retire before promote", []string{"seed", "move all"}, nil, []string{"retire"}, []string{"still the primary", "cutover promote"}},
-		{"retire with a group", []string{"seed", "move billing", "promote"}, nil, []string{"retire"}, []string{`20 of group "routing"`, "cutover move all"}},
-		{"retire with an etcd client", []string{"run"}, func(s *simulation) { s.source.unmanagedClients = []string{"127.0.0.1:5555"} },
+		{"disk", nil, func(s *simulation) {
+			s.target.freeDiskBytes = 1 << 20
+		}, []string{"seed", "run"}, []string{"2.0 MiB of free disk space"}},
+		{"version", nil, func(s *simulation) {
+			s.target.Version = codec.V1
+		}, []string{"seed", "preflight"}, []string{"is a v1 node", "expects v2"}},
+		{"retire before promote", []string{"seed", "move all"}, nil, []string{"retire"},
+			[]string{"still the primary", "cutover promote"}},
+		{"retire with a group", []string{"seed", "move billing", "promote"}, nil, []string{"retire"},
+			[]string{`20 of group "routing"`, "cutover move all"}},
+		{"retire with an etcd client", []string{"run"}, func(s *simulation) {
+			s.source.unmanagedClients = []string{"127.0.0.1:5555"}
+		},
 			[]string{"retire"}, []string{"etcd client 127.0.0.1:5555"}},
-		{"retire with a hidden source", []string{"run"}, func(s *simulation) { s.source.hidden = true; s.runFor(time.Second) },
+		{"retire with a hidden source", []string{"run"}, func(s *simulation) {
+			s.source.hidden = true
+			s.runFor(time.Second)
+		},
 			[]string{"retire"}, []string{"cannot be counted"}},
-		{"rollback after retire", []string{"run --retire"}, nil, []string{"rollback all", "rollback billing", "cancel"}, []string{"irreversible"}},
+		{"rollback after retire", []string{"run --retire"}, nil, []string{"rollback all", "rollback billing", "cancel"},
+			[]string{"irreversible"}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			s := newSimulation(t, 1)
@@ -138,7 +169,8 @@ func TestMovePace(t *testing.T) {
 		{"10,000 clients", "billing", false, 0, 2400 * time.Millisecond, 2900 * time.Millisecond, 25},
 		{"20 clients", "routing", false, 0, 0, 400 * time.Millisecond, 1000},
 		{"unpaced", "billing", true, 0, 0, 400 * time.Millisecond, 1000},
-		{"writes at the limit", "billing", false, 50 * time.Millisecond, 2400 * time.Millisecond, 2900 * time.Millisecond, 25},
+		{"writes at the limit", "billing", false, 50 * time.Millisecond, 2400 * time.Millisecond,
+			2900 * time.Millisecond, 25},
 		{"slow writes", "billing", false, 100 * time.Millisecond, 31 * time.Second, 34 * time.Second, 25},
 	} {
 		t.Run(test.name, func(t *testing.T) {
@@ -185,7 +217,9 @@ func TestFenceWaitsForClientsUntilItsTimeout(t *testing.T) {
 	s.runSteps("seed")
 	s.stuckCounts["routing"] = 2
 	id := s.submitStep("move routing")
-	if waited := s.runUntil("the fence", func() bool { return s.getRoute("routing").Home == "new" }); waited < 10*time.Second {
+	if waited := s.runUntil("the fence", func() bool {
+		return s.getRoute("routing").Home == "new"
+	}); waited < 10*time.Second {
 		t.Fatalf("fenced after %s, expected the default fence_timeout of 10s", waited)
 	}
 	s.expectOutcome(id, OutcomeInterrupted, "2 responsive clients")
@@ -250,7 +284,8 @@ func TestConcurrentSubmissions(t *testing.T) {
 func TestRollbackAllIncludesUnplannedGroups(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.groupSizes["search"] = 5
-	s.expectOutcome(s.submitStep("run"), OutcomeDone, `missing from the plan, which only cutover move GROUP moves: "search"`)
+	s.expectOutcome(s.submitStep("run"), OutcomeDone,
+		`missing from the plan, which only cutover move GROUP moves: "search"`)
 	s.expectOutcome(s.submitStep("retire"), OutcomeRefused, "cutover move search")
 	s.runSteps("move search", "rollback all")
 	s.expectHome("search", "old")
@@ -283,7 +318,8 @@ func TestHealthPausesAMoveAndMovesItBack(t *testing.T) {
 				wasPaused := false
 				for end := s.now.Add(duration); s.now.Before(end); s.runTick() {
 					test.degrade(s, true)
-					wasPaused = wasPaused || strings.HasPrefix(s.progress.Message, "paused") && s.getRoute("billing").MovingTo == "new"
+					wasPaused = wasPaused || strings.HasPrefix(s.progress.Message, "paused") &&
+						s.getRoute("billing").MovingTo == "new"
 				}
 				test.degrade(s, false)
 				if !wasPaused {
@@ -325,8 +361,10 @@ func TestRunGoesSiteBySiteAndHaltsAtAFailure(t *testing.T) {
 	for index, expected := range []string{"new has 0 of 5 nodes", "site site-2 did not finish"} {
 		site := s.sites[index+1]
 		progress := s.waitForOutcome(site.Name, id)
-		if progress.Outcome != OutcomeRefused || !strings.Contains(progress.Message, expected) || site.source.control.Configuration.Epoch != 1 {
-			t.Errorf("%s: got %s %q, expected a refusal with %q", site.Name, progress.Outcome, progress.Message, expected)
+		if progress.Outcome != OutcomeRefused || !strings.Contains(progress.Message, expected) ||
+			site.source.control.Configuration.Epoch != 1 {
+			t.Errorf("%s: got %s %q, expected a refusal with %q", site.Name, progress.Outcome, progress.Message,
+				expected)
 		}
 	}
 }
@@ -354,7 +392,9 @@ func TestFinishedTargetIsTheNextSource(t *testing.T) {
 func (s *simulation) setTakeoverRoutes() replication.Routes {
 	routes := s.source.control.Routes.Reset(s.target.Name, 3)
 	for _, group := range s.ListGroups() {
-		routes = routes.With(routes.Get(group).Advance(replication.RouteUpdate{Destination: s.source.Name, Fence: true}))
+		routes = routes.With(routes.Get(group).Advance(replication.RouteUpdate{
+			Destination: s.source.Name, Fence: true,
+		}))
 	}
 	s.source.control.Routes, s.target.control.Routes = routes, routes
 	s.runFor(time.Second)

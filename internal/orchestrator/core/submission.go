@@ -31,7 +31,8 @@ type Submission struct {
 	SitesWithoutSource []string `json:"sites_without_source,omitempty"`
 }
 
-// maxArgumentBytes bounds a step's argument, which the history, the audit log and every status repeat. It holds 2,000 IPv4 addresses.
+// maxArgumentBytes bounds a step's argument, which the history, the audit log and every status repeat. It holds 2,000
+// IPv4 addresses.
 const maxArgumentBytes = 32 << 10
 
 // Validate checks everything about s that does not depend on the state, before s enters the log.
@@ -181,13 +182,16 @@ func (s State) applySubmission(entry Entry) (State, error) {
 	return s, nil
 }
 
-// differsOnlyInPause reports whether the pause or resume that followed before has kept the plan and the rest of the record.
+// differsOnlyInPause reports whether the pause or resume that followed before has kept the plan and the rest of the
+// record.
 func (s SiteState) differsOnlyInPause(before SiteState) bool {
 	before.Record.StepSerial, before.Record.IsResumed = s.Record.StepSerial, s.Record.IsResumed
-	return s.Record == before.Record && s.IsInactive == before.IsInactive && s.Replaced == before.Replaced && len(before.getPlan().ListDifferences(s.getPlan())) == 0
+	return s.Record == before.Record && s.IsInactive == before.IsInactive && s.Replaced == before.Replaced &&
+		len(before.getPlan().ListDifferences(s.getPlan())) == 0
 }
 
-// repeatsImmediateStep reports whether the pause or resume that followed before is the same as the one that made before.Version.
+// repeatsImmediateStep reports whether the pause or resume that followed before is the same as the one that made
+// before.Version.
 func (s SiteState) repeatsImmediateStep(before SiteState) bool {
 	return before.ImmediateStepCount > 0 && s.Paused == before.Paused && s.Record.IsResumed == before.Record.IsResumed
 }
@@ -206,16 +210,21 @@ func (s State) submit(submission Submission, index int, reason string) (State, S
 	if takesPlan {
 		site.storePlan(submission, planned)
 		next, conflict = s.replaceRenamedSites(&site, submission.ReplacePlan)
-		if conflict != "" && !stored.IsInactive && submission.Step.isStopping() && !submission.ReplacePlan && stored.hasOtherEndpoints(planned) {
+		if conflict != "" && !stored.IsInactive && submission.Step.isStopping() && !submission.ReplacePlan &&
+			stored.hasOtherEndpoints(planned) {
 			next, site, conflict = s, stored, ""
 		}
 	}
-	if reason = cmp.Or(reason, conflict, site.checkStep(submission.Step)); reason != "" {
-		stored.appendHistory(Progress{ID: submission.ID, Step: submission.Step, Outcome: OutcomeRefused, Message: reason})
+	reason = cmp.Or(reason, conflict, site.checkStep(submission.Step))
+	if reason != "" {
+		stored.appendHistory(Progress{
+			ID: submission.ID, Step: submission.Step, Outcome: OutcomeRefused, Message: reason,
+		})
 		return s, stored
 	}
 	switch running := stored.Record.Operation; {
-	case stored.isIdle() && stored.Record.Transition.To.Epoch > 0 && !submission.Step.isImmediate() && stored.hasOtherEndpoints(site.Site):
+	case stored.isIdle() && stored.Record.Transition.To.Epoch > 0 && !submission.Step.isImmediate() &&
+		stored.hasOtherEndpoints(site.Site):
 		site.Replaced = &IdleState{Site: stored.Site, Settings: stored.Settings, Record: stored.Record}
 	case running != nil && submission.Step.isImmediate() && !takesPlan:
 		// The running step continues, and may still be refused.
@@ -223,14 +232,16 @@ func (s State) submit(submission Submission, index int, reason string) (State, S
 		site.Replaced = nil
 	}
 	for _, name := range s.ListActiveSites() {
-		if renamed := s.Sites[name]; next.Sites[name].IsInactive && renamed.isIdle() && renamed.Record.Transition.To.Epoch > 0 && stored.IsInactive && !submission.Step.isImmediate() {
+		if renamed := s.Sites[name]; next.Sites[name].IsInactive && renamed.isIdle() &&
+			renamed.Record.Transition.To.Epoch > 0 && stored.IsInactive && !submission.Step.isImmediate() {
 			site.Replaced = &IdleState{Site: renamed.Site, Settings: renamed.Settings, Record: renamed.Record}
 		}
 	}
 	site.Record.MayLackPlan = site.Record.MayLackPlan && submission.Step.isStopping()
 	site.countStep(submission.Step, site.Settings.AsyncReverseMirror != stored.Settings.AsyncReverseMirror)
 	site.startStep(submission, index)
-	if differences := stored.getPlan().ListDifferences(site.getPlan()); submission.Step.isImmediate() && len(differences) > 0 {
+	if differences := stored.getPlan().ListDifferences(site.getPlan()); submission.Step.isImmediate() &&
+		len(differences) > 0 {
 		result := &site.History[len(site.History)-1] // startStep has appended it to a copy.
 		result.Message = fmt.Sprintf("replaced the plan (%s); %s", formatList(differences), result.Message)
 	}
@@ -280,14 +291,18 @@ func describeRunningStep(step Step) string {
 func (s *SiteState) startStep(submission Submission, index int) {
 	switch id, step, running := submission.ID, submission.Step, s.Record.Operation; {
 	case step.isImmediate():
-		s.appendHistory(Progress{ID: id, Step: step, Outcome: OutcomeDone, Message: s.setPaused(step.Action == ActionPause)})
+		s.appendHistory(Progress{
+			ID: id, Step: step, Outcome: OutcomeDone, Message: s.setPaused(step.Action == ActionPause),
+		})
 	case running != nil && running.Step.isSameAs(step):
 		followed := *running
 		kept := running.Followers[max(0, len(running.Followers)+1-maxFollowerCount):]
 		followed.Followers = append(slices.Clip(kept), id)
 		s.Record.Operation = &followed
 	default:
-		s.endOperation(Progress{Outcome: OutcomeInterrupted, Message: fmt.Sprintf("%q took over; next: cutover status", step)})
+		s.endOperation(Progress{
+			Outcome: OutcomeInterrupted, Message: fmt.Sprintf("%q took over; next: cutover status", step),
+		})
 		s.Record.Operation = &Operation{ID: id, Step: step, Tasks: listTasks(step, s.Site.ListGroups(), s.Settings)}
 		if index > 0 {
 			s.Record.Operation.PreviousSite = submission.Sites[index-1]
@@ -302,7 +317,8 @@ func (s *SiteState) setPaused(paused bool) string {
 	case paused && wasPaused:
 		return "already paused; next: cutover resume"
 	case paused:
-		return "paused: no client is admitted and nothing is promoted or retired; mirroring, rollback and recovery continue; next: cutover resume"
+		return "paused: no client is admitted and nothing is promoted or retired; mirroring, rollback and recovery " +
+			"continue; next: cutover resume"
 	case wasPaused:
 		return "resumed"
 	}

@@ -15,7 +15,8 @@ const (
 )
 
 // Reach is a replica's count of the clusters that give it a quorum of statuses. The replicas exchange it
-// through their log, but it is no part of State. The leader sends a query, and a replica that reaches more sends an offer.
+// through their log, but it is no part of State. The leader sends a query, and a replica that reaches more sends an
+// offer.
 type Reach struct {
 	Replica string `json:"replica"`
 	// Term and Serial identify a query. An offer repeats them.
@@ -46,7 +47,8 @@ type SuccessionOutput struct {
 }
 
 // Succession moves the leadership to a replica that reaches more clusters than the leader. Each transfer raises
-// the leader's count, so transfers cannot loop, and a cluster that is down causes none. See journal/orchestrator-succession.md.
+// the leader's count, so transfers cannot loop, and a cluster that is down causes none. See
+// journal/orchestrator-succession.md.
 type Succession struct {
 	// Replica is this replica's name.
 	Replica string
@@ -83,7 +85,8 @@ func (s *Succession) tickLeader(input SuccessionInput) SuccessionOutput {
 		s.queryTime, s.isOpen = input.Now, true
 		return SuccessionOutput{Reach: new(s.query)}
 	case s.isOpen && offer.Term == s.query.Term && offer.Serial == s.query.Serial:
-		if s.isOpen = false; offer.ClusterCount > count {
+		s.isOpen = false
+		if offer.ClusterCount > count {
 			return SuccessionOutput{Successor: offer.Replica}
 		}
 	}
@@ -102,28 +105,38 @@ func (s *Succession) tickFollower(input SuccessionInput) SuccessionOutput {
 		return SuccessionOutput{}
 	}
 	reachable, _ := input.listReachableClusters(queryAge)
-	count := len(slices.DeleteFunc(reachable, func(key clusterKey) bool { return !slices.Contains(s.reachableAtQuery, key) }))
+	count := len(slices.DeleteFunc(reachable, func(key clusterKey) bool {
+		return !slices.Contains(s.reachableAtQuery, key)
+	}))
 	if count <= s.query.ClusterCount {
 		return SuccessionOutput{}
 	}
 	s.isOpen = false
-	return SuccessionOutput{Reach: &Reach{Replica: s.Replica, Term: s.query.Term, Serial: s.query.Serial, IsOffer: true, ClusterCount: count}}
+	return SuccessionOutput{
+		Reach: &Reach{
+			Replica: s.Replica, Term: s.query.Term, Serial: s.query.Serial, IsOffer: true, ClusterCount: count,
+		},
+	}
 }
 
-// listReachableClusters counts the clusters of the sites that are not idle, and returns those with a quorum of statuses up to maxAge old.
+// listReachableClusters counts the clusters of the sites that are not idle, and returns those with a quorum of statuses
+// up to maxAge old.
 func (i SuccessionInput) listReachableClusters(maxAge time.Duration) (reachable []clusterKey, total int) {
 	for name, site := range i.State.Sites {
 		if site.isIdle() {
 			continue
 		}
-		for _, cluster := range []*clusterFacts{{Cluster: site.Site.Source, role: RoleSource}, {Cluster: site.Site.Target, role: RoleTarget}} {
+		for _, cluster := range []*observedCluster{
+			{Cluster: site.Site.Source, role: RoleSource}, {Cluster: site.Site.Target, role: RoleTarget},
+		} {
 			answeredCount := 0
 			for _, view := range i.Observations[name][cluster.role] {
-				if cluster.isFresh(view) && view.Age <= maxAge {
+				if cluster.isRecent(view) && view.Age <= maxAge {
 					answeredCount++
 				}
 			}
-			if total++; answeredCount >= cluster.getQuorumSize() {
+			total++
+			if answeredCount >= cluster.getQuorumSize() {
 				reachable = append(reachable, clusterKey{name, cluster.role})
 			}
 		}

@@ -31,13 +31,18 @@ type replicaGroup struct {
 
 func newReplicaGroup(t *rapid.T) *replicaGroup {
 	site := SiteState{Site: newTestPlan(1).Sites[0], Record: Record{Operation: &Operation{}}}
-	g := &replicaGroup{input: SuccessionInput{Now: time.Unix(1000, 0), Term: 1, State: State{Sites: map[string]SiteState{"site-1": site}}}}
+	g := &replicaGroup{
+		input: SuccessionInput{
+			Now: time.Unix(1000, 0), Term: 1, State: State{Sites: map[string]SiteState{"site-1": site}},
+		},
+	}
 	for index := range g.replicas {
 		g.replicas[index].Replica = fmt.Sprint(index)
 		g.pollOffsets[index] = rapid.IntRange(0, successionPollTicks-1).Draw(t, "poll offset")
 		for role, cluster := range []plan.Cluster{site.Site.Source, site.Site.Target} {
 			for range cluster.Endpoints {
-				g.views[index][role] = append(g.views[index][role], NodeView{Status: &replication.Status{Cluster: cluster.Name, Version: cluster.Version.String()}})
+				g.views[index][role] = append(g.views[index][role],
+					NodeView{Status: &replication.Status{Cluster: cluster.Name, Version: cluster.Version.String()}})
 			}
 		}
 	}
@@ -49,10 +54,12 @@ func (g *replicaGroup) runFor(duration time.Duration) {
 		g.tickCount, g.input.Now = g.tickCount+1, g.input.Now.Add(successionTickInterval)
 		for index := range g.replicas {
 			g.pollNodes(index)
-			g.input.IsLeader, g.input.Observations = index == g.leaderIndex, map[string]Observation{"site-1": g.views[index]}
+			g.input.IsLeader, g.input.Observations = index == g.leaderIndex,
+				map[string]Observation{"site-1": g.views[index]}
 			switch output := g.replicas[index].Tick(g.input); {
 			case output.Successor != "":
-				g.leaderIndex, g.input.Term, g.transferCount = int(output.Successor[0]-'0'), g.input.Term+1, g.transferCount+1
+				g.leaderIndex, g.input.Term, g.transferCount = int(output.Successor[0]-'0'), g.input.Term+1,
+					g.transferCount+1
 			case output.Reach != nil && output.Reach.IsOffer:
 				g.input.Offer = *output.Reach
 			case output.Reach != nil:
@@ -66,7 +73,8 @@ func (g *replicaGroup) pollNodes(index int) {
 	for role, isCut := range g.isCut[index] {
 		for node := range g.views[index][role] {
 			view := &g.views[index][role][node]
-			if view.Age += successionTickInterval; !isCut && g.tickCount%successionPollTicks == g.pollOffsets[index] {
+			view.Age += successionTickInterval
+			if !isCut && g.tickCount%successionPollTicks == g.pollOffsets[index] {
 				view.Age = time.Millisecond
 			}
 		}
@@ -93,7 +101,8 @@ func TestLeadershipSettlesOnAReplicaWithTheFewestCuts(t *testing.T) {
 			g.transferCount = 0
 			g.runFor(10 * time.Second)
 			if g.transferCount > 0 || g.countCuts(g.leaderIndex) > min(g.countCuts(0), g.countCuts(1), g.countCuts(2)) {
-				t.Fatalf("with the cuts %v replica %d leads, after %d further transfers", g.isCut, g.leaderIndex, g.transferCount)
+				t.Fatalf("with the cuts %v replica %d leads, after %d further transfers", g.isCut, g.leaderIndex,
+					g.transferCount)
 			}
 		}
 	})
@@ -107,7 +116,8 @@ func TestCutLeaderIsReplacedWithin800Milliseconds(t *testing.T) {
 		if rapid.Bool().Draw(t, "the target stops at the same time") {
 			g.isCut[1][RoleTarget], g.isCut[2][RoleTarget] = true, true
 		}
-		if g.runFor(800 * time.Millisecond); g.leaderIndex == 0 {
+		g.runFor(800 * time.Millisecond)
+		if g.leaderIndex == 0 {
 			t.Fatalf("replica 0 still leads")
 		}
 	})

@@ -24,7 +24,7 @@ const (
 	timerUnobservedLeader
 	timerLeader
 	timerRewind
-	timerReleasedPosition
+	timerVisiblePosition
 	timerWaitingWrites
 	timerUnsealedPromote
 	timerSealedPromote

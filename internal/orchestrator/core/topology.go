@@ -11,7 +11,7 @@ import (
 // sendTopology keeps the topology of each cluster that holds the site's keyspace equal to the running plan.
 func (t *tick) sendTopology() {
 	// After a retire, a later epoch belongs to the next migration, whose plan may be another orchestrator's.
-	if t.needsAdoption() || t.getObservedConfiguration().Epoch > t.record.Transition.To.Epoch {
+	if t.needsReconciliation() || t.getObservedConfiguration().Epoch > t.record.Transition.To.Epoch {
 		return
 	}
 	planned, isStored := t.getPlannedTopology()
@@ -21,28 +21,33 @@ func (t *tick) sendTopology() {
 	if !isStored || planned.Version < branchTime {
 		planned.Version = max(planned.Version+1, uint64(max(0, t.now.Unix())), branchTime)
 	}
-	for _, cluster := range []*clusterFacts{t.source, t.target} {
+	for _, cluster := range []*observedCluster{t.source, t.target} {
 		control := &cluster.latest.Control
 		if control.Topology.Version < planned.Version && control.GetFeatureVersion() >= version.Version4 &&
 			cluster.isHealthy() && t.holdsCopy(cluster, cluster.latest) {
-			t.executeCommand(&t.topologySenders[cluster.role], 0, repeatInterval, cluster, replication.Command{Topology: &planned})
+			t.executeCommand(&t.topologySenders[cluster.role], 0, repeatInterval, cluster,
+				replication.Command{Topology: &planned})
 		}
 	}
 }
 
 // getPlannedTopology returns the plan's topology with the highest version that a cluster has.
 // isStored is true if that cluster's has the same servers.
-func (f *siteFacts) getPlannedTopology() (planned replication.Topology, isStored bool) {
+func (f *observedSite) getPlannedTopology() (planned replication.Topology, isStored bool) {
 	var newest replication.Topology
-	for _, cluster := range []*clusterFacts{f.source, f.target} {
-		if stored := cluster.latest.Control.Topology; stored.Version > newest.Version && !f.isForeign(cluster, cluster.latest) {
+	for _, cluster := range []*observedCluster{f.source, f.target} {
+		if stored := cluster.latest.Control.Topology; stored.Version > newest.Version &&
+			!f.isForeign(cluster, cluster.latest) {
 			newest = stored
 		}
 	}
-	planned = replication.Topology{Version: newest.Version, Keyspace: f.getKeyspace(), Gateways: f.site.DescribeGateways()}
+	planned = replication.Topology{
+		Version: newest.Version, Keyspace: f.getKeyspace(), Gateways: f.site.DescribeGateways(),
+	}
 	planned.EtcdGroups = f.site.EtcdGroups
-	for _, cluster := range []*clusterFacts{f.source, f.target} {
-		if decided := f.record.Transition.To; decided.Mode != replication.ModeStandalone || decided.Primary == cluster.Name {
+	for _, cluster := range []*observedCluster{f.source, f.target} {
+		if decided := f.record.Transition.To; decided.Mode != replication.ModeStandalone ||
+			decided.Primary == cluster.Name {
 			planned.Clusters = append(planned.Clusters, cluster.describeTopology(&newest))
 		}
 	}
@@ -50,10 +55,10 @@ func (f *siteFacts) getPlannedTopology() (planned replication.Topology, isStored
 }
 
 // describeTopology takes the name of a node that does not answer from previous.
-func (c *clusterFacts) describeTopology(previous *replication.Topology) replication.ClusterTopology {
+func (c *observedCluster) describeTopology(previous *replication.Topology) replication.ClusterTopology {
 	names := map[string]string{}
 	for _, view := range c.views {
-		if c.isFresh(view) {
+		if c.isRecent(view) {
 			names[view.Address] = view.Status.Node
 		}
 	}

@@ -24,9 +24,11 @@ func TestTopologyListsTheGatewaysAndOnlyTheSitesClusters(t *testing.T) {
 		for _, listed := range topology.Clusters {
 			names = append(names, listed.Name)
 		}
-		if fmt.Sprint(names) != step[1] || topology.Version <= previousVersion || topology.Keyspace != s.source.control.Link.Keyspace ||
+		if fmt.Sprint(names) != step[1] || topology.Version <= previousVersion ||
+			topology.Keyspace != s.source.control.Link.Keyspace ||
 			fmt.Sprint(topology.Gateways) != "[{front 127.0.0.1:902 true} {bridge-1 127.0.0.1:900 false}]" {
-			t.Fatalf("after %s the topology is %+v, expected clusters %s and a version above %d", step[0], topology, step[1], previousVersion)
+			t.Fatalf("after %s the topology is %+v, expected clusters %s and a version above %d", step[0], topology,
+				step[1], previousVersion)
 		}
 		previousVersion = topology.Version
 	}
@@ -38,7 +40,9 @@ func TestTopologyOutranksOneThatARestoreHasLost(t *testing.T) {
 	s.runFor(10 * time.Second)
 	// A client may hold a topology of any time before the restore, while the backup's equals the plan.
 	restoredAt := s.now
-	s.source.control.Lineage = s.source.control.Lineage.With(replication.Branch{ID: replication.BranchID(restoredAt.UnixMicro())})
+	s.source.control.Lineage = s.source.control.Lineage.With(replication.Branch{
+		ID: replication.BranchID(restoredAt.UnixMicro()),
+	})
 	s.runFor(time.Second)
 	version := s.source.control.Topology.Version
 	s.runFor(10 * time.Second)
@@ -52,7 +56,9 @@ func TestRetiredPlanLeavesTheNextMigrationsTopologyAlone(t *testing.T) {
 	s.runSteps("run --retire")
 	s.runFor(time.Second)
 	control := &s.target.control
-	control.Configuration = replication.Configuration{Epoch: control.Configuration.Epoch + 1, Primary: "new", Mode: replication.ModeAsync}
+	control.Configuration = replication.Configuration{
+		Epoch: control.Configuration.Epoch + 1, Primary: "new", Mode: replication.ModeAsync,
+	}
 	control.Topology.Version++
 	control.Topology.Clusters = append([]kv.ClusterTopology{{Name: "newer"}}, control.Topology.Clusters...)
 	s.runFor(5 * time.Second)

@@ -87,7 +87,8 @@ func TestStoppedNodesDelayRetireOnlyForTheClientFailover(t *testing.T) {
 					s.runSteps("retire --abandon-source")
 				}
 				if elapsed := s.now.Sub(started); elapsed < expected || elapsed > expected+2*time.Second {
-					t.Fatalf("retire took %s of simulated time, expected %s to %s", elapsed, expected, expected+2*time.Second)
+					t.Fatalf("retire took %s of simulated time, expected %s to %s", elapsed, expected,
+						expected+2*time.Second)
 				}
 			})
 		}
@@ -102,7 +103,10 @@ func TestLinkRecoveryWithAnUncountedNode(t *testing.T) {
 	}{
 		{"running", func(s *simulation) { s.source.hiddenNodeCount = 1; s.runFor(time.Minute) }, "forced_rollback"},
 		{"omitted from the plan", func(s *simulation) { s.source.unplannedNodes = []string{"n5"} }, "forced_rollback"},
-		{"stops with a library client", func(s *simulation) { s.connectSourceClient(); s.source.deadNodeCount = 1 }, "forced_rollback"},
+		{"stops with a library client", func(s *simulation) {
+			s.connectSourceClient()
+			s.source.deadNodeCount = 1
+		}, "forced_rollback"},
 		{"stops with an etcd client", func(s *simulation) {
 			s.source.unmanagedClients = []string{"127.0.0.1:5555"}
 			s.runFor(time.Second)
@@ -133,8 +137,10 @@ func TestLinkRecoveryWithAnUncountedNode(t *testing.T) {
 func TestMovesFinishAndNameAnUncountedNode(t *testing.T) {
 	s := startWithClientsOnLastNode(t, "seed")
 	s.source.hiddenNodeCount, s.target.hiddenNodeCount = 1, 1
-	s.expectOutcome(s.submitStep("move all"), OutcomeDone, "the clients of cluster old cannot be counted", s.Source.Endpoints[4])
-	s.expectOutcome(s.submitStep("rollback all"), OutcomeDone, "the clients of cluster new cannot be counted", s.Target.Endpoints[4])
+	s.expectOutcome(s.submitStep("move all"), OutcomeDone, "the clients of cluster old cannot be counted",
+		s.Source.Endpoints[4])
+	s.expectOutcome(s.submitStep("rollback all"), OutcomeDone, "the clients of cluster new cannot be counted",
+		s.Target.Endpoints[4])
 	s.expectHome("routing", "old")
 	s.source.deadNodeCount = 1
 	s.expectOutcome(s.submitStep("move routing"), OutcomeDone, "may still be reconnecting from "+s.Source.Endpoints[4])
@@ -151,7 +157,8 @@ func TestPreflightWarnsOfUncountedClients(t *testing.T) {
 			return check.Severity == SeverityWarning && strings.Contains(check.Message, "cannot be counted")
 		})
 		if hasWarning != expected || report.HasFailed() {
-			t.Errorf("checks with deadNodeCount %d are %+v, expected no failure and hasWarning %v", deadNodeCount, report.Checks, expected)
+			t.Errorf("checks with deadNodeCount %d are %+v, expected no failure and hasWarning %v", deadNodeCount,
+				report.Checks, expected)
 		}
 	}
 }
@@ -168,7 +175,8 @@ func TestRetireWaitsForAClientWithTheLongestTimeout(t *testing.T) {
 
 func TestOnlyATypedRefusalShowsThatANodeHasExited(t *testing.T) {
 	forwarded := kv.NewError(kv.CodeUnavailable, "dial of a peer: connection refused")
-	if (NodeView{Err: forwarded}).isRefusing() || !(NodeView{Err: kv.ErrUnavailable, DialErr: fmt.Errorf("%w: translated", syscall.ECONNREFUSED)}).isRefusing() {
+	if (NodeView{Err: forwarded}).isRefusing() ||
+		!(NodeView{Err: kv.ErrUnavailable, DialErr: fmt.Errorf("%w: translated", syscall.ECONNREFUSED)}).isRefusing() {
 		t.Error("isRefusing follows the text of the error, expected its type")
 	}
 }

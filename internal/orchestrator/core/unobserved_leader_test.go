@@ -25,11 +25,15 @@ func TestRecoveryWithAnUnobservedLeader(t *testing.T) {
 		expected string
 		limit    time.Duration
 	}{
-		{"target silent", func(s *simulation) { s.target.down = true }, "forced_rollback", time.Second},
-		{"target refuses connections", func(s *simulation) { s.target.down, s.target.pollErr = true, syscall.ECONNREFUSED }, "forced_rollback", 600 * time.Millisecond},
-		{"target restarts empty", func(s *simulation) { s.target.eraseDisks() }, "forced_rollback", 600 * time.Millisecond},
+		{"target unresponsive", func(s *simulation) { s.target.down = true }, "forced_rollback", time.Second},
+		{"target refuses connections", func(s *simulation) {
+			s.target.down, s.target.pollErr = true, syscall.ECONNREFUSED
+		}, "forced_rollback", 600 * time.Millisecond},
+		{"target restarts empty", func(s *simulation) {
+			s.target.eraseDisks()
+		}, "forced_rollback", 600 * time.Millisecond},
 		{"link down", func(s *simulation) { s.linkDown = true }, "forced_rollback", 1200 * time.Millisecond},
-		{"source silent", func(s *simulation) { s.source.down = true }, "detach", time.Second},
+		{"source unresponsive", func(s *simulation) { s.source.down = true }, "detach", time.Second},
 		{"stuck rollback", func(s *simulation) {
 			s.injectAfter("rollback", func() { s.linkDown = true })
 			s.runSteps("rollback all")
@@ -40,7 +44,9 @@ func TestRecoveryWithAnUnobservedLeader(t *testing.T) {
 			s.submitStep("promote")
 		}, "rollback promote forced_rollback", time.Second},
 	} {
-		for name, roles := range map[string][]Role{"source": {RoleSource}, "target": {RoleTarget}, "both": {RoleSource, RoleTarget}} {
+		for name, roles := range map[string][]Role{
+			"source": {RoleSource}, "target": {RoleTarget}, "both": {RoleSource, RoleTarget},
+		} {
 			t.Run(test.name+"/"+name, func(t *testing.T) {
 				s := startWithClientsOnLastNode(t, "run")
 				s.connectSourceClient()
@@ -56,7 +62,9 @@ func TestRecoveryWithAnUnobservedLeader(t *testing.T) {
 
 func TestElectionCausesNoRecoveryWhileFollowersReportTheOldLeader(t *testing.T) {
 	for _, role := range []Role{RoleSource, RoleTarget} {
-		for wasObserved, reportDuration := range map[bool]time.Duration{true: 1300 * time.Millisecond, false: 800 * time.Millisecond} {
+		for wasObserved, reportDuration := range map[bool]time.Duration{
+			true: 1300 * time.Millisecond, false: 800 * time.Millisecond,
+		} {
 			t.Run(fmt.Sprintf("role %d wasObserved %v", role, wasObserved), func(t *testing.T) {
 				s := newSimulation(t, 1)
 				cluster := s.getCluster(role)
@@ -92,7 +100,8 @@ func TestUnobservedLeaderNeedsAQuorumOfConnectedFollowers(t *testing.T) {
 		s.hideLeaders(RoleSource)
 		for index, expected := range []string{"n4", "n4", ""} {
 			modifyStatus(s.views[RoleSource][index].Status)
-			if actual := summarizeCluster(s.Source, RoleSource, s.views[RoleSource]).describeCluster().Leader; actual != expected {
+			if actual := summarizeCluster(s.Source, RoleSource,
+				s.views[RoleSource]).describeCluster().Leader; actual != expected {
 				t.Errorf("%s on %d followers: the leader is %q, expected %q", name, index+1, actual, expected)
 			}
 		}
@@ -110,7 +119,7 @@ func TestStepsFinishWithUnobservedLeaders(t *testing.T) {
 	s.checkWrites()
 }
 
-func TestEmptyLogDoesNotAdoptTheEpochOfFollowers(t *testing.T) {
+func TestEmptyLogDoesNotReconcileTheEpochOfFollowers(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runSteps("seed")
 	oldControl := s.source.control
@@ -126,9 +135,9 @@ func TestEmptyLogDoesNotAdoptTheEpochOfFollowers(t *testing.T) {
 	s.eraseLog()
 	s.expectOutcome(s.submitStep("cancel"), OutcomeRefused, "have not confirmed their epoch")
 	s.target.hidden = false
-	s.runUntil("an epoch is adopted", func() bool { return s.getRecord().Transition.To.Epoch != 0 })
-	if adopted := s.getRecord().Transition.To; adopted != s.target.control.Configuration {
-		t.Fatalf("adopted %+v, expected %+v", adopted, s.target.control.Configuration)
+	s.runUntil("an epoch is reconciled", func() bool { return s.getRecord().Transition.To.Epoch != 0 })
+	if reconciled := s.getRecord().Transition.To; reconciled != s.target.control.Configuration {
+		t.Fatalf("reconciled %+v, expected %+v", reconciled, s.target.control.Configuration)
 	}
 }
 

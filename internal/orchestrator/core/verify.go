@@ -76,7 +76,7 @@ func (t *tick) advanceVerification() *verdict {
 	}
 	if v.request == nil {
 		v.attemptCount++
-		t.startScans(&replication.ScanRequest{Revision: t.primary.latest.Released.Revision})
+		t.startScans(&replication.ScanRequest{Revision: t.primary.latest.Visible.Revision})
 		return nil
 	}
 	source, target := v.scans[RoleSource].result, v.scans[RoleTarget].result
@@ -84,7 +84,9 @@ func (t *tick) advanceVerification() *verdict {
 	case problem != "" && v.differingBucketCount > 0:
 		v.reportMismatch("the keys could not be listed: " + problem)
 	case problem != "" && v.attemptCount >= maxScanAttemptCount:
-		v.verdict = &verdict{message: fmt.Sprintf("the comparison could not run in %d attempts: %s", v.attemptCount, problem)}
+		v.verdict = &verdict{
+			message: fmt.Sprintf("the comparison could not run in %d attempts: %s", v.attemptCount, problem),
+		}
 	case problem != "":
 		if t.now.Sub(v.started) >= resendInterval {
 			v.request = nil
@@ -103,7 +105,7 @@ func (t *tick) advanceVerification() *verdict {
 func (t *tick) startScans(request *replication.ScanRequest) {
 	v := t.verification
 	v.request, v.started = request, t.now
-	for _, cluster := range []*clusterFacts{t.source, t.target} {
+	for _, cluster := range []*observedCluster{t.source, t.target} {
 		var followers, leaders []int
 		for index, view := range cluster.views {
 			switch {
@@ -122,20 +124,22 @@ func (t *tick) startScans(request *replication.ScanRequest) {
 }
 
 // findScanProblem says why the scan of cluster will give no usable result, or returns "".
-func (t *tick) findScanProblem(cluster *clusterFacts) string {
+func (t *tick) findScanProblem(cluster *observedCluster) string {
 	v := t.verification
 	pending := v.scans[cluster.role]
 	view := cluster.views[pending.nodeIndex]
 	switch {
 	case pending.err != nil:
 		return fmt.Sprintf("scan of %s at revision %d: %v", view.Address, v.request.Revision, pending.err)
-	case pending.result != nil && v.differingBucketCount == 0 && len(pending.result.BucketHashes) != replication.ScanBucketCount:
-		return fmt.Sprintf("%s returned %d buckets, expected %d", view.Address, len(pending.result.BucketHashes), replication.ScanBucketCount)
+	case pending.result != nil && v.differingBucketCount == 0 &&
+		len(pending.result.BucketHashes) != replication.ScanBucketCount:
+		return fmt.Sprintf("%s returned %d buckets, expected %d", view.Address, len(pending.result.BucketHashes),
+			replication.ScanBucketCount)
 	case pending.result != nil:
 		return ""
 	case t.now.Sub(v.started) > ScanTimeout:
 		return fmt.Sprintf("%s did not finish the scan in %s", view.Address, ScanTimeout)
-	case cluster.isFresh(view) && !view.Status.Serving && view.Status.Released.Revision < v.request.Revision:
+	case cluster.isRecent(view) && !view.Status.Serving && view.Status.Visible.Revision < v.request.Revision:
 		return fmt.Sprintf("%s is not serving and has not reached revision %d", view.Address, v.request.Revision)
 	}
 	return cluster.describeNodeProblem(view)
@@ -152,9 +156,12 @@ func (t *tick) compareBuckets(source, target *replication.ScanResult) {
 	v.differingBucketCount = len(buckets)
 	switch {
 	case len(buckets) > 0:
-		t.startScans(&replication.ScanRequest{Revision: v.request.Revision, ListBuckets: buckets[:min(len(buckets), maxListedBucketCount)]})
+		t.startScans(&replication.ScanRequest{
+			Revision: v.request.Revision, ListBuckets: buckets[:min(len(buckets), maxListedBucketCount)],
+		})
 	case source.KeyCount != target.KeyCount:
-		v.reportMismatch(fmt.Sprintf("cluster %s has %d keys and %s has %d", t.source.Name, source.KeyCount, t.target.Name, target.KeyCount))
+		v.reportMismatch(fmt.Sprintf("cluster %s has %d keys and %s has %d", t.source.Name, source.KeyCount,
+			t.target.Name, target.KeyCount))
 	default:
 		message := fmt.Sprintf("verified: %d keys are identical at revision %d", source.KeyCount, v.request.Revision)
 		v.verdict = &verdict{compared: true, passed: true, message: message}
@@ -162,8 +169,9 @@ func (t *tick) compareBuckets(source, target *replication.ScanResult) {
 }
 
 func (v *verification) reportMismatch(details string) {
-	v.verdict = &verdict{compared: true, message: fmt.Sprintf("the clusters differ at revision %d in %d of %d key buckets, expected 0: %s",
-		v.request.Revision, v.differingBucketCount, replication.ScanBucketCount, details)}
+	v.verdict = &verdict{compared: true,
+		message: fmt.Sprintf("the clusters differ at revision %d in %d of %d key buckets, expected 0: %s",
+			v.request.Revision, v.differingBucketCount, replication.ScanBucketCount, details)}
 }
 
 func (t *tick) listDifferingKeys(source, target []replication.KeyHash) []string {

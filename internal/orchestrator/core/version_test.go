@@ -17,7 +17,8 @@ func TestPreflightRefusesATargetWithAnOlderBuild(t *testing.T) {
 		s.target.modifyStatus = func(status *replication.Status) { status.BuildVersion = targetBuild }
 		s.runFor(time.Second)
 		report := RunPreflight(s.Site, s.plan.Settings, s.views, Step{Action: ActionPreflight})
-		if report.HasFailed() != expectedFailure || strings.Contains(fmt.Sprint(report), "is at feature version 3") != expectedFailure {
+		if report.HasFailed() != expectedFailure ||
+			strings.Contains(fmt.Sprint(report), "is at feature version 3") != expectedFailure {
 			t.Errorf("with build %d the report is %v", targetBuild, report)
 		}
 	}

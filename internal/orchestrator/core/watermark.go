@@ -48,10 +48,10 @@ func (s State) applyWatermark(entry SiteWatermark) State {
 }
 
 // getWatermarkAfter returns the site's watermark once decision has been applied. An override accepts a loss,
-// and an adopted epoch may follow one that the log lacks.
+// and a reconciled epoch may follow one that the log lacks.
 func (s SiteState) getWatermarkAfter(decision Decision) Watermark {
 	next := decision.Record
-	mayLoseHistory := decision.Kind == DecisionAdopt || next.Transition.LongestTTL > 0
+	mayLoseHistory := decision.Kind == DecisionReconcile || next.Transition.LongestTTL > 0
 	if mayLoseHistory && next.Transition != s.Record.Transition || next.Keyspace != s.Watermark.Keyspace {
 		return Watermark{Keyspace: next.Keyspace, Epoch: next.Transition.To.Epoch}
 	}
@@ -67,11 +67,11 @@ func (t *tick) advanceWatermark() {
 	t.watermark = durable.raise(t.observed)
 	status := t.primary.latest
 	branch := status.Control.Lineage.GetCurrent()
-	isReleasing := !t.needsAdoption() && t.isExpectedPrimary(t.primary, status) && status.Control.IsUsable()
-	if isReleasing && status.Released.Sequence > branch.Base.Sequence && !t.lacksWatermark(status) {
+	isReleasing := !t.needsReconciliation() && t.isExpectedPrimary(t.primary, status) && status.Control.IsUsable()
+	if isReleasing && status.Visible.Sequence > branch.Base.Sequence && !t.lacksWatermark(status) {
 		t.watermark = t.watermark.raise(Watermark{
 			Keyspace: status.Control.Link.Keyspace, Epoch: status.Control.Configuration.Epoch,
-			Branch: branch.ID, Position: status.Released,
+			Branch: branch.ID, Position: status.Visible,
 		})
 	}
 	t.observed = t.watermark
@@ -85,14 +85,15 @@ func (t *tick) advanceWatermark() {
 	}
 }
 
-// lacksWatermark reports whether status proves that its cluster has lost changes that a primary has released.
-func (f *siteFacts) lacksWatermark(status *replication.Status) bool {
+// lacksWatermark reports whether status proves that its cluster has lost changes that a primary has made visible.
+func (f *observedSite) lacksWatermark(status *replication.Status) bool {
 	control, expected := &status.Control, f.watermark.Position
 	if !control.HoldsCopy() || control.Link.Keyspace != f.watermark.Keyspace ||
 		control.Configuration.Epoch > f.record.Transition.To.Epoch {
 		return false
 	}
-	// A usable cluster's status may be older than the watermark, unless it has resumed unaided and jumped past it.
+	// A usable cluster's status may be older than the watermark, unless it has resumed unaided and bumped its revision
+	// past it.
 	if _, hasForked := f.watermark.findFork(status); hasForked || control.IsUsable() {
 		return hasForked
 	}
@@ -100,7 +101,7 @@ func (f *siteFacts) lacksWatermark(status *replication.Status) bool {
 	return end.Sequence < expected.Sequence || end.Revision < expected.Revision
 }
 
-// findFork returns the position before w from which the cluster with status has jumped past w, if it has.
+// findFork returns the position before w from which the cluster with status has bumped its revision past w, if it has.
 // Later restarts may have added branches since.
 func (w Watermark) findFork(status *replication.Status) (replication.Position, bool) {
 	history := status.GetCopy().History

@@ -23,9 +23,11 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// summaryExpression reads the first site's tiles, clusters and alerts, and then its row of the overview, if there is one.
+// summaryExpression reads the first site's tiles, clusters and alerts, and then its row of the overview, if there is
+// one.
 const summaryExpression = `[
-	"#site-0 :is(.writes, .rollback, .mirror) strong", "#site-0 tr:is(.source, .target) :is(td:nth-child(2), td:nth-child(3))",
+	"#site-0 :is(.writes, .rollback, .mirror) strong",
+	"#site-0 tr:is(.source, .target) :is(td:nth-child(2), td:nth-child(3))",
 	"#site-0 .notice.bad b", ".overview tr:nth-child(2) td:not(:nth-child(5)) b",
 ].flatMap(selector => [...document.querySelectorAll(selector)].map(e => e.textContent)).join(",")`
 
@@ -64,11 +66,13 @@ func (b browser) waitForNextCommand(p topology, siteIndex int, pattern string) {
 	b.waitForSummary(p, pattern, expression, func(sites []core.SiteStatus) string { return sites[siteIndex].Next })
 }
 
-// waitForSummary waits until summarize, given the sites of "cutover status", matches pattern and equals the page's value of expression.
+// waitForSummary waits until summarize, given the sites of "cutover status", matches pattern and equals the page's
+// value of expression.
 func (b browser) waitForSummary(p topology, pattern, expression string, summarize func([]core.SiteStatus) string) {
 	b.t.Helper()
 	testsupport.RequireNoError(b.t, testbed.WaitUntil(b.ctx, waitTimeout, func(context.Context) error {
-		output, err := exec.CommandContext(b.ctx, os.Args[0], "status", "--json", "--plan", filepath.Join(p.directory, testbed.PlanFile)).Output()
+		output, err := exec.CommandContext(b.ctx, os.Args[0], "status", "--json", "--plan",
+			filepath.Join(p.directory, testbed.PlanFile)).Output()
 		testsupport.RequireNoError(b.t, err)
 		var report struct{ Sites []core.SiteStatus }
 		testsupport.RequireNoError(b.t, json.Unmarshal(output, &report))
@@ -113,7 +117,9 @@ func TestOverviewAgreesWithStatus(t *testing.T) {
 }
 
 func TestReplicaWithoutAQuorumAgreesWithStatus(t *testing.T) {
-	p := startTopology(t, testbed.Config{SiteCount: 1, Groups: []string{"billing"}, Settings: plan.Settings{BakeTime: new(time.Hour)}})
+	p := startTopology(t, testbed.Config{
+		SiteCount: 1, Groups: []string{"billing"}, Settings: plan.Settings{BakeTime: new(time.Hour)},
+	})
 	replicas := p.Select(0, testbed.RoleOrchestrator)
 	p.runStep("site-1", core.Step{Action: core.ActionSeed}, true)
 	p.runStep("site-1", core.Step{Action: core.ActionRun}, false)
@@ -121,16 +127,18 @@ func TestReplicaWithoutAQuorumAgreesWithStatus(t *testing.T) {
 	b.openPage("http://" + p.Plan.Orchestrators[0])
 	b.waitForText(".step", "Running", "run")
 
-	// The partitioned replica misses the promote. It cannot know that the others have a leader, so only its rollback differs from status.
+	// The partitioned replica misses the promote. It cannot know that the others have a leader, so only its rollback
+	// differs from status.
 	replicas[:1].Partition(fault.ClassPeer)
 	b.waitForText(".step.bad", "run", "stalled: no orchestrator leader")
 	p.runStep("site-1", core.Step{Action: core.ActionRollback, Group: plan.AllGroups}, true)
 	p.runStep("site-1", core.Step{Action: core.ActionPromote}, true)
 	b.waitForText(".writes.target", "sync")
 	b.waitForText(".rollback.bad", "no orchestrator leader")
-	b.waitForSummary(p, "^target,unavailable,following,ready,5/5,ready,5/5$", summaryExpression, func(sites []core.SiteStatus) string {
-		return strings.Replace(summarizeStatus(sites), ",available,", ",unavailable,", 1)
-	})
+	b.waitForSummary(p, "^target,unavailable,following,ready,5/5,ready,5/5$", summaryExpression,
+		func(sites []core.SiteStatus) string {
+			return strings.Replace(summarizeStatus(sites), ",available,", ",unavailable,", 1)
+		})
 
 	replicas[1:].Terminate()
 	b.waitForAgreement(p, "^target,unavailable,following,ready,5/5,ready,5/5$")

@@ -22,6 +22,7 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/orchestrator/dashboard"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -45,7 +46,8 @@ type browser struct {
 }
 
 func startBrowser(t *testing.T) browser {
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.DisableGPU, chromedp.WSURLReadTimeout(waitTimeout), chromedp.WindowSize(1200, 900),
+	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.DisableGPU,
+		chromedp.WSURLReadTimeout(waitTimeout), chromedp.WindowSize(1200, 900),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))
 	ctx, stopBrowser := chromedp.NewExecAllocator(t.Context(), options...)
@@ -64,7 +66,9 @@ func (b browser) openPage(url string) {
 // It then checks that no name became an element, and that the page loaded nothing but itself.
 func (b browser) waitForText(selector string, fragments ...string) {
 	b.t.Helper()
-	expression := fmt.Sprintf(`[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.textContent).join("\n")`, selector)
+	expression := fmt.Sprintf(
+		`[...document.querySelectorAll(%q)].filter(e => e.checkVisibility()).map(e => e.textContent).join("\n")`,
+		selector)
 	testsupport.RequireNoError(b.t, testbed.WaitUntil(b.ctx, waitTimeout, func(context.Context) error {
 		text, err := chromedp.Run(b.ctx, chromedp.Evaluate[string](expression))
 		for _, fragment := range fragments {
@@ -96,7 +100,8 @@ func (b browser) saveScreenshot(name string) {
 func connectClient(t *testing.T, site plan.Site, group string) {
 	config := client.Config{Group: group}
 	for _, cluster := range []plan.Cluster{site.Source, site.Target} {
-		config.Clusters = append(config.Clusters, client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints})
+		config.Clusters = append(config.Clusters,
+			client.Cluster{Protocol: cluster.Version.String(), Endpoints: cluster.Endpoints})
 	}
 	store, err := client.New(t.Context(), config)
 	testsupport.RequireNoError(t, err)
@@ -113,17 +118,14 @@ type topology struct {
 }
 
 func startTopology(t *testing.T, config testbed.Config) topology {
-	config.Binary, config.Directory = os.Args[0], t.TempDir()
-	bed, err := testbed.Start(config, func(err error) { t.Errorf("a process failed: %v", err) })
-	testsupport.RequireNoError(t, err)
-	t.Cleanup(func() { bed.Close() })
-	monitor := testbed.StartMonitor(bed.Plan, nil)
-	t.Cleanup(monitor.Close)
-	testsupport.RequireNoError(t, monitor.WaitUntilReady(t.Context()))
+	config.Directory = t.TempDir()
+	bed := testsite.Start(t, config)
+	monitor := testsite.StartMonitor(t, bed, nil)
 	return topology{bed, t, monitor, config.Directory}
 }
 
-// runStep repeats a refused step, because a slow machine may fail a gate. Unless isAwaited, it returns at the first count or estimate.
+// runStep repeats a refused step, because a slow machine may fail a gate. Unless isAwaited, it returns at the first
+// count or estimate.
 func (p topology) runStep(site string, step core.Step, isAwaited bool) {
 	p.t.Helper()
 	testsupport.RequireNoError(p.t, testbed.WaitUntil(p.t.Context(), waitTimeout, func(ctx context.Context) error {
@@ -131,7 +133,8 @@ func (p topology) runStep(site string, step core.Step, isAwaited bool) {
 		defer cancel()
 		hasStarted := false
 		_, err := p.monitor.Orchestrator.RunStep(ctx, site, step, func(progress core.Progress) {
-			if hasStarted = !isAwaited && (progress.Total > 0 || progress.Remaining > 0); hasStarted {
+			hasStarted = !isAwaited && (progress.Total > 0 || progress.Remaining > 0)
+			if hasStarted {
 				cancel()
 			}
 		})
@@ -201,9 +204,16 @@ func TestDashboardFollowsAMigration(t *testing.T) {
 // A healthy migration names no key, so these pages are built from the results that do.
 func TestKeyNamesStayText(t *testing.T) {
 	b := startBrowser(t)
-	refused := &core.Progress{Step: core.Step{Action: core.ActionVerify}, Outcome: core.OutcomeRefused, Message: "the clusters differ: " + keyName}
+	refused := &core.Progress{
+		Step: core.Step{Action: core.ActionVerify}, Outcome: core.OutcomeRefused,
+		Message: "the clusters differ: " + keyName,
+	}
 	server := httptest.NewServer(dashboard.NewHandler(func(time.Time) dashboard.Page {
-		site := dashboard.Site{Name: siteName, Status: &core.SiteStatus{Name: siteName, Orchestration: &core.Orchestration{Finished: refused}}}
+		site := dashboard.Site{
+			Name: siteName, Status: &core.SiteStatus{
+				Name: siteName, Orchestration: &core.Orchestration{Finished: refused},
+			},
+		}
 		return dashboard.Page{Sites: []dashboard.Site{site, site}}
 	}))
 	defer server.Close()

@@ -89,8 +89,11 @@ func (a timeAxis) getX(at time.Time) float64 {
 
 func (a timeAxis) listTicks() []tick {
 	var interval time.Duration
-	for _, seconds := range []time.Duration{1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21600, 86400} {
-		if interval = seconds * time.Second; a.end.Sub(a.start) <= maxTickCount*interval {
+	for _, seconds := range []time.Duration{
+		1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21600, 86400,
+	} {
+		interval = seconds * time.Second
+		if a.end.Sub(a.start) <= maxTickCount*interval {
 			break
 		}
 	}
@@ -118,9 +121,15 @@ func layOutChart(timeline Timeline, axis timeAxis) chart {
 
 	c.addPlot(plot{Title: "Clients on target", Class: "clients", Ceiling: "100%"}, timeline.Samples, axis,
 		func(sample Sample) float64 { return sample.TargetPercent / 100 })
-	c.addDurationPlot(plot{Title: "Longest write", Class: "latency"}, timeline.Samples, axis, func(sample Sample) time.Duration { return sample.WriteLatency })
+	c.addDurationPlot(plot{Title: "Longest write", Class: "latency"}, timeline.Samples, axis,
+		func(sample Sample) time.Duration {
+			return sample.WriteLatency
+		})
 	// A seed's lag is a thousand times the usual one, which a linear scale would flatten.
-	c.addDurationPlot(plot{Title: "Mirror lag", Class: "lag", IsLogarithmic: true}, timeline.Samples, axis, func(sample Sample) time.Duration { return sample.Lag })
+	c.addDurationPlot(plot{Title: "Mirror lag", Class: "lag", IsLogarithmic: true}, timeline.Samples, axis,
+		func(sample Sample) time.Duration {
+			return sample.Lag
+		})
 	c.Height = c.AxisY + 28
 	return c
 }
@@ -128,12 +137,16 @@ func layOutChart(timeline Timeline, axis timeAxis) chart {
 // addMarks puts each mark in the first lane that has room for it and its label, and returns the number of lanes.
 func (c *chart) addMarks(marks []Mark, axis timeAxis) int {
 	var laneEnds []float64
-	for _, mark := range slices.SortedStableFunc(slices.Values(marks), func(a, b Mark) int { return a.Start.Compare(b.Start) }) {
+	for _, mark := range slices.SortedStableFunc(slices.Values(marks), func(a, b Mark) int {
+		return a.Start.Compare(b.Start)
+	}) {
 		end := mark.End
 		if end.IsZero() {
 			end = axis.end
 		}
-		shape := markShape{X: axis.getX(mark.Start), Label: shortenLabel(mark.Label), LabelAnchor: "start", IsFailure: mark.IsFailure}
+		shape := markShape{
+			X: axis.getX(mark.Start), Label: shortenLabel(mark.Label), LabelAnchor: "start", IsFailure: mark.IsFailure,
+		}
 		shape.Width = max(axis.getX(end)-shape.X, minMarkWidth)
 		shape.Tooltip = fmt.Sprintf("%s (%s)", mark.Label, FormatDuration(end.Sub(mark.Start)))
 		labelWidth := characterWidth*float64(utf8.RuneCountInString(shape.Label)) + 8
@@ -226,7 +239,8 @@ func (c *chart) addPlot(shape plot, samples []Sample, axis timeAxis, getFraction
 			fmt.Fprintf(&path, "M%g %g", left, plotHeight)
 		}
 		fraction = max(fraction, getFraction(sample))
-		right, endsRun := axis.getX(sample.Time.Add(sampleInterval)), index == len(samples)-1 || hasGapBefore(samples, index+1)
+		right, endsRun := axis.getX(sample.Time.Add(sampleInterval)), index == len(samples)-1 ||
+			hasGapBefore(samples, index+1)
 		if right-left >= 1 || endsRun {
 			fmt.Fprintf(&path, "V%.1fH%g", plotHeight*(1-fraction), right)
 			left, fraction = right, 0

@@ -27,7 +27,8 @@ func getLatestStep(status *core.SiteStatus) core.Progress {
 // getStepState classifies the site's latest step. One that has stalled or been undone counts as failed.
 func getStepState(status *core.SiteStatus) string {
 	outcome := getLatestStep(status).DescribeOutcome()
-	if status.StepWarning != "" || outcome == string(core.OutcomeRefused) || outcome == string(core.OutcomeInterrupted) {
+	if status.StepWarning != "" || outcome == string(core.OutcomeRefused) ||
+		outcome == string(core.OutcomeInterrupted) {
 		return "failed"
 	}
 	return outcome
@@ -52,7 +53,8 @@ func summarizeFleet(sites []Site) (figures []Figure) {
 		}
 	}
 	for _, figure := range append(slices.Clip(stepStates), Figure{Label: withAlerts, Class: "bad"}) {
-		if figure.Value = strconv.Itoa(counts[figure.Label]); counts[figure.Label] == 0 {
+		figure.Value = strconv.Itoa(counts[figure.Label])
+		if counts[figure.Label] == 0 {
 			figure.Class = ""
 		}
 		figures = append(figures, figure)
@@ -65,6 +67,7 @@ func sortFleet(sites []Site) {
 	getStem := func(name string) string { return strings.TrimRight(name, "0123456789") }
 	slices.SortStableFunc(sites, func(a, b Site) int {
 		return cmp.Or(cmp.Compare(getLatestStep(a.Status).Wave, getLatestStep(b.Status).Wave),
-			cmp.Compare(getStem(a.Name), getStem(b.Name)), cmp.Compare(len(a.Name), len(b.Name)), cmp.Compare(a.Name, b.Name))
+			cmp.Compare(getStem(a.Name), getStem(b.Name)), cmp.Compare(len(a.Name), len(b.Name)),
+			cmp.Compare(a.Name, b.Name))
 	})
 }

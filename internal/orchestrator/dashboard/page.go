@@ -25,11 +25,14 @@ var (
 
 	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 		"formatDuration": FormatDuration, "formatCount": formatCount, "formatBytes": core.FormatBytes,
-		"getWritingSide": getWritingSide, "getLatestStep": getLatestStep, "getStepClass": getStepClass, "summarizeFleet": summarizeFleet,
+		"getWritingSide": getWritingSide, "getLatestStep": getLatestStep, "getStepClass": getStepClass,
+		"summarizeFleet": summarizeFleet,
 	}).Parse(pageSource))
 
 	// securityPolicy lets the page use its own style and script, fetch itself, and do nothing else.
-	securityPolicy = fmt.Sprintf("default-src 'none'; style-src '%s'; script-src '%s'; connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'",
+	securityPolicy = fmt.Sprintf(
+		"default-src 'none'; style-src '%s'; script-src '%s'; connect-src 'self'; img-src data:; base-uri 'none'; "+
+			"form-action 'none'",
 		hashSource(styleSource), hashSource(scriptSource))
 )
 
@@ -129,7 +132,8 @@ func NewHandler(getPage func(start time.Time) Page) http.HandlerFunc {
 			return
 		}
 		page := getPage(time.Now().Add(-windows[index].duration))
-		if page.SelectedSite = request.URL.Query().Get("site"); page.SelectedSite != "" {
+		page.SelectedSite = request.URL.Query().Get("site")
+		if page.SelectedSite != "" {
 			page.Sites = slices.DeleteFunc(page.Sites, func(site Site) bool { return site.Name != page.SelectedSite })
 		}
 		sortFleet(page.Sites)

@@ -24,7 +24,8 @@ func TestRollbackTileIsGreenOnlyWithoutAReservation(t *testing.T) {
 			t.Fatal(err)
 		}
 		text := page.String()
-		if !strings.Contains(text, test.expected) || strings.Contains(text, "rollback good") != test.isGreen || strings.Contains(text, "holds every") != test.isGreen {
+		if !strings.Contains(text, test.expected) || strings.Contains(text, "rollback good") != test.isGreen ||
+			strings.Contains(text, "holds every") != test.isGreen {
 			t.Errorf("the page for %+v is wrong:\n%s", test, text)
 		}
 	}

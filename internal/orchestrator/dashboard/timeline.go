@@ -66,7 +66,8 @@ type Timeline struct {
 // AddStatus records status as of now.
 func (t *Timeline) AddStatus(now time.Time, status core.SiteStatus) {
 	sample := Sample{
-		Time: now, Lag: status.MinLag, Writer: getWritingSide(status), WriteLatency: max(status.Source.WriteLatency, status.Target.WriteLatency),
+		Time: now, Lag: status.MinLag, Writer: getWritingSide(status),
+		WriteLatency: max(status.Source.WriteLatency, status.Target.WriteLatency),
 	}
 	var targetCount, totalCount int64
 	for _, group := range status.Groups {
@@ -79,7 +80,8 @@ func (t *Timeline) AddStatus(now time.Time, status core.SiteStatus) {
 		previous := t.Samples[last]
 		sample.Time = previous.Time.Add(sampleInterval)
 		if now.Before(sample.Time) {
-			sample.Time, sample.Lag, sample.WriteLatency = previous.Time, max(previous.Lag, sample.Lag), max(previous.WriteLatency, sample.WriteLatency)
+			sample.Time, sample.Lag, sample.WriteLatency = previous.Time, max(previous.Lag, sample.Lag),
+				max(previous.WriteLatency, sample.WriteLatency)
 			t.Samples = t.Samples[:last]
 		}
 	}
@@ -115,7 +117,9 @@ func (t *Timeline) listSamplesSince(start time.Time) []Sample {
 func (t *Timeline) CopySince(start time.Time) Timeline {
 	return Timeline{
 		Samples: slices.Clone(t.listSamplesSince(start)),
-		Marks:   slices.DeleteFunc(slices.Clone(t.Marks), func(mark Mark) bool { return !mark.End.IsZero() && mark.End.Before(start) }),
+		Marks: slices.DeleteFunc(slices.Clone(t.Marks), func(mark Mark) bool {
+			return !mark.End.IsZero() && mark.End.Before(start)
+		}),
 	}
 }
 

@@ -17,7 +17,10 @@ import (
 var origin = time.Date(2027, 1, 7, 12, 0, 0, 0, time.UTC)
 
 func newStatus(latency time.Duration) core.SiteStatus {
-	return core.SiteStatus{Primary: "old", Source: core.ClusterStatus{Name: "old", WriteLatency: latency}, Target: core.ClusterStatus{Name: "new"}}
+	return core.SiteStatus{
+		Primary: "old", Source: core.ClusterStatus{Name: "old", WriteLatency: latency},
+		Target: core.ClusterStatus{Name: "new"},
+	}
 }
 
 func TestEachSampleHoldsThePeakOfItsInterval(t *testing.T) {
@@ -70,10 +73,12 @@ func TestLongTimelineIsBoundedAndKeepsItsSpike(t *testing.T) {
 	}
 	recent := timeline.CopySince(end.Add(-time.Minute))
 	if len(recent.Samples) != 61 || len(recent.Marks) != 8 || recent.GetPeakWriteLatency() != time.Millisecond {
-		t.Errorf("the last minute has %d samples, %d marks and a peak of %v", len(recent.Samples), len(recent.Marks), recent.GetPeakWriteLatency())
+		t.Errorf("the last minute has %d samples, %d marks and a peak of %v", len(recent.Samples), len(recent.Marks),
+			recent.GetPeakWriteLatency())
 	}
 	latency := layOutChart(timeline, timeAxis{start: end.Add(-Retention), end: end}).Plots[1]
-	if strings.Count(latency.Path, "V0.0H") != 1 || strings.Count(latency.Path, "H") > plotWidth+1 || latency.Summary != "peak 1 s" {
+	if strings.Count(latency.Path, "V0.0H") != 1 || strings.Count(latency.Path, "H") > plotWidth+1 ||
+		latency.Summary != "peak 1 s" {
 		t.Errorf("expected one spike to the ceiling in a bounded path, got %+v", latency)
 	}
 }
@@ -87,13 +92,16 @@ func TestPauseOfTheProcessIsAGapInTheChart(t *testing.T) {
 	if expected := []writerShape{{0, 192, SideSource}, {768, 192, SideSource}}; !slices.Equal(c.Writers, expected) {
 		t.Errorf("the strip is %v, expected %v", c.Writers, expected)
 	}
-	if latency := c.Plots[1]; latency.Path != "M0 56V0.0H96V0.0H192V56M768 56V0.0H864V0.0H960V56" || latency.Summary != "peak ∞" {
+	if latency := c.Plots[1]; latency.Path != "M0 56V0.0H96V0.0H192V56M768 56V0.0H864V0.0H960V56" ||
+		latency.Summary != "peak ∞" {
 		t.Errorf("the latency plot is %+v", latency)
 	}
 }
 
 func TestHandlerSelectsTheWindow(t *testing.T) {
-	for target, expected := range map[string]time.Duration{"/": 5 * time.Minute, "/?window=6h": Retention, "/?window=1y": 0} {
+	for target, expected := range map[string]time.Duration{
+		"/": 5 * time.Minute, "/?window=6h": Retention, "/?window=1y": 0,
+	} {
 		var requested time.Duration
 		response := httptest.NewRecorder()
 		NewHandler(func(start time.Time) Page {
@@ -101,7 +109,8 @@ func TestHandlerSelectsTheWindow(t *testing.T) {
 			return Page{}
 		})(response, httptest.NewRequest(http.MethodGet, target, nil))
 		if requested != expected || (response.Code == http.StatusBadRequest) != (expected == 0) {
-			t.Errorf("%s: status %d for a window of %v, expected a window of %v", target, response.Code, requested, expected)
+			t.Errorf("%s: status %d for a window of %v, expected a window of %v", target, response.Code, requested,
+				expected)
 		}
 	}
 }
@@ -109,15 +118,17 @@ func TestHandlerSelectsTheWindow(t *testing.T) {
 func TestReportEscapesEveryName(t *testing.T) {
 	const markup = `"><script>`
 	page := Page{
-		Title: markup, Start: origin, End: origin.Add(time.Minute), Figures: []Figure{{Note: markup}}, Tables: []Table{{Rows: [][]string{{markup}}}},
-		Sites: []Site{{Name: markup, Timeline: Timeline{Marks: []Mark{{Label: markup, Start: origin}}}}},
+		Title: markup, Start: origin, End: origin.Add(time.Minute), Figures: []Figure{{Note: markup}},
+		Tables: []Table{{Rows: [][]string{{markup}}}},
+		Sites:  []Site{{Name: markup, Timeline: Timeline{Marks: []Mark{{Label: markup, Start: origin}}}}},
 	}
 	var text bytes.Buffer
 	if err := WriteReport(&text, page); err != nil {
 		t.Fatal(err)
 	}
 	// The title and the mark each appear twice.
-	if count := strings.Count(text.String(), "&#34;&gt;&lt;script&gt;"); count != 7 || strings.Contains(text.String(), "<script") {
+	if count := strings.Count(text.String(), "&#34;&gt;&lt;script&gt;"); count != 7 ||
+		strings.Contains(text.String(), "<script") {
 		t.Errorf("found %d escaped names, expected 7 and no script:\n%s", count, &text)
 	}
 }
@@ -130,7 +141,9 @@ func BenchmarkRenderPage(b *testing.B) {
 			for b.Loop() {
 				text.Reset()
 				start := end.Add(-w.duration)
-				if err := renderPage(&text, Page{Start: start, End: end, Sites: []Site{{Timeline: timeline.CopySince(start)}}}, w.Name); err != nil {
+				if err := renderPage(&text,
+					Page{Start: start, End: end, Sites: []Site{{Timeline: timeline.CopySince(start)}}},
+					w.Name); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -28,7 +28,8 @@ const (
 	authorityDirectory = "ca"
 	authorityKeyFile   = "ca.key"
 	authorityLifetime  = 10 * 365 * 24 * time.Hour
-	// Lifetime is how long a certificate is valid by default. Issue renews one in the last 1/renewalDivisor of its life.
+	// Lifetime is how long a certificate is valid by default. Issue renews one in the last 1/renewalDivisor of its
+	// life.
 	Lifetime       = 365 * 24 * time.Hour
 	renewalDivisor = 4
 	// clockSkew backdates certificates for machines whose clocks are behind.
@@ -45,11 +46,14 @@ type Authority struct {
 // OpenAuthority loads the authority of the tree at root, or creates it.
 func OpenAuthority(root string) (*Authority, error) {
 	a := &Authority{root: root}
-	keyPath, certificatePath := filepath.Join(root, authorityDirectory, authorityKeyFile), filepath.Join(root, authorityDirectory, security.AuthorityFile)
+	keyPath, certificatePath := filepath.Join(root, authorityDirectory, authorityKeyFile),
+		filepath.Join(root, authorityDirectory, security.AuthorityFile)
 	if _, err := os.Stat(certificatePath); errors.Is(err, fs.ErrNotExist) {
 		if issued := listIssuedDirectories(root); len(issued) > 0 {
-			return nil, fmt.Errorf("%s is missing, and %s was signed by another authority than a new one; restore it, or use an empty directory", certificatePath,
-				filepath.Join(issued[0], security.CertificateFile))
+			return nil,
+				fmt.Errorf("%s is missing, and %s was signed by another authority than a new one; restore it, or "+
+					"use an empty directory", certificatePath,
+					filepath.Join(issued[0], security.CertificateFile))
 		}
 	}
 	var err error
@@ -57,8 +61,9 @@ func OpenAuthority(root string) (*Authority, error) {
 		return a, err
 	}
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "cutover CA"}, NotBefore: time.Now().Add(-clockSkew), NotAfter: time.Now().Add(authorityLifetime),
-		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+		Subject: pkix.Name{CommonName: "cutover CA"}, NotBefore: time.Now().Add(-clockSkew),
+		NotAfter: time.Now().Add(authorityLifetime),
+		IsCA:     true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}
 	signed, err := x509.CreateCertificate(rand.Reader, template, template, a.key.Public(), a.key)
 	if err != nil {
@@ -85,7 +90,8 @@ func listIssuedDirectories(root string) (found []string) {
 
 // Request describes a certificate.
 type Request struct {
-	// If Identity has no limits, it keeps those of its current or last revoked certificate, unless RemovesLimits is true.
+	// If Identity has no limits, it keeps those of its current or last revoked certificate, unless RemovesLimits is
+	// true.
 	Identity      security.Identity
 	RemovesLimits bool
 	// Hosts are the names and IP addresses that standard clients verify.
@@ -122,10 +128,14 @@ func (a *Authority) Issue(request Request) (isSigned bool, err error) {
 	}
 	if existing != nil {
 		if existing.CheckSignatureFrom(a.certificate) != nil {
-			return false, fmt.Errorf("%s was signed by another authority than the one in %s; restore that one, or use an empty directory",
-				certificatePath, filepath.Join(a.root, authorityDirectory))
+			return false,
+				fmt.Errorf("%s was signed by another authority than the one in %s; restore that one, or use an "+
+					"empty directory",
+					certificatePath, filepath.Join(a.root, authorityDirectory))
 		}
-		lacksHost := slices.ContainsFunc(request.Hosts, func(host string) bool { return existing.VerifyHostname(host) != nil })
+		lacksHost := slices.ContainsFunc(request.Hosts, func(host string) bool {
+			return existing.VerifyHostname(host) != nil
+		})
 		isDue := time.Until(existing.NotAfter) <= existing.NotAfter.Sub(existing.NotBefore)/renewalDivisor
 		if !lacksHost && !isDue && !request.ForcesRenewal {
 			return false, nil
@@ -151,9 +161,12 @@ func (a *Authority) Issue(request Request) (isSigned bool, err error) {
 
 func newTemplate(request Request) *x509.Certificate {
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: request.Identity.OmitLimits().String()}, URIs: []*url.URL{request.Identity.GetURI()},
-		NotBefore: time.Now().Add(-clockSkew), NotAfter: time.Now().Add(cmp.Or(request.Lifetime, Lifetime)), BasicConstraintsValid: true,
-		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		Subject:   pkix.Name{CommonName: request.Identity.OmitLimits().String()},
+		URIs:      []*url.URL{request.Identity.GetURI()},
+		NotBefore: time.Now().Add(-clockSkew), NotAfter: time.Now().Add(cmp.Or(request.Lifetime, Lifetime)),
+		BasicConstraintsValid: true,
+		KeyUsage:              x509.KeyUsageDigitalSignature,
+		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	// An operator serves the remote generators of a bench.
 	if role := request.Identity.Role; role != security.RoleClient && role != security.RoleMonitor {

@@ -21,8 +21,10 @@ func createTree(t *testing.T) (root string) {
 
 func TestRenewalKeepsASecondAuthority(t *testing.T) {
 	root := createTree(t)
-	expected := append(readNodeFile(t, createTree(t), security.AuthorityFile), readNodeFile(t, root, security.AuthorityFile)...)
-	testsupport.RequireNoError(t, os.WriteFile(filepath.Join(certs.GetDirectory(root, node), security.AuthorityFile), expected, 0o600))
+	expected := append(readNodeFile(t, createTree(t), security.AuthorityFile),
+		readNodeFile(t, root, security.AuthorityFile)...)
+	testsupport.RequireNoError(t,
+		os.WriteFile(filepath.Join(certs.GetDirectory(root, node), security.AuthorityFile), expected, 0o600))
 	if isSigned, err := issueNode(root, "etcd.example"); err != nil || !isSigned {
 		t.Fatalf("Issue returned %t and %v; expected a new certificate", isSigned, err)
 	}

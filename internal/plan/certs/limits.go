@@ -67,8 +67,10 @@ func (a *Authority) checkLeaseTag(requested security.Identity) error {
 		if err != nil {
 			return err
 		}
-		if other = other.OmitLimits(); other.Site == requested.Site && access.ComputeLeaseTag(other.String()) == tag {
-			return fmt.Errorf("%s would get the same lease IDs as %s; choose another name", requested.OmitLimits(), other)
+		other = other.OmitLimits()
+		if other.Site == requested.Site && access.ComputeLeaseTag(other.String()) == tag {
+			return fmt.Errorf("%s would get the same lease IDs as %s; choose another name", requested.OmitLimits(),
+				other)
 		}
 	}
 	return nil

@@ -48,7 +48,11 @@ func TestClientsWithOneLeaseTagAreRefused(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	requests := map[access.LeaseTag]Request{}
 	for index := 0; ; index++ {
-		request := Request{Identity: security.Identity{Role: security.RoleClient, Site: "east", Name: fmt.Sprint(index), Limits: "write=a"}}
+		request := Request{
+			Identity: security.Identity{
+				Role: security.RoleClient, Site: "east", Name: fmt.Sprint(index), Limits: "write=a",
+			},
+		}
 		tag := access.ComputeLeaseTag(request.Identity.OmitLimits().String())
 		if earlier, found := requests[tag]; found {
 			_, err := authority.Issue(earlier)

@@ -51,16 +51,24 @@ func ListGatewayPatterns(site string) []security.Identity {
 
 // ListRequests returns every certificate that migration needs.
 func ListRequests(migration *plan.Plan) []Request {
-	requests := []Request{{Identity: Orchestrator, Hosts: listHosts(migration.Orchestrators...)}, {Identity: DefaultOperator}, {Identity: defaultMonitor}}
+	requests := []Request{
+		{Identity: Orchestrator, Hosts: listHosts(migration.Orchestrators...)}, {Identity: DefaultOperator},
+		{Identity: defaultMonitor},
+	}
 	for _, site := range migration.Sites {
 		for _, cluster := range site.ListClusters() {
-			requests = append(requests, Request{Identity: GetNode(site.Name, cluster), Hosts: listHosts(cluster.Endpoints...)})
+			requests = append(requests,
+				Request{Identity: GetNode(site.Name, cluster), Hosts: listHosts(cluster.Endpoints...)})
 		}
 		for _, bridge := range site.Bridges {
-			requests = append(requests, Request{Identity: GetBridge(site.Name, bridge.Name), Hosts: listHosts(bridge.SourceRelay, bridge.TargetRelay, bridge.Gateway)})
+			requests = append(requests, Request{
+				Identity: GetBridge(site.Name, bridge.Name),
+				Hosts:    listHosts(bridge.SourceRelay, bridge.TargetRelay, bridge.Gateway),
+			})
 		}
 		for _, gateway := range site.Gateways {
-			requests = append(requests, Request{Identity: GetGateway(site.Name, gateway.Name), Hosts: listHosts(gateway.Address)})
+			requests = append(requests,
+				Request{Identity: GetGateway(site.Name, gateway.Name), Hosts: listHosts(gateway.Address)})
 		}
 		requests = append(requests, Request{Identity: GetDefaultClient(site.Name)})
 	}

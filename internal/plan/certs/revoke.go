@@ -27,7 +27,8 @@ func (a *Authority) Revoke(identity security.Identity) error {
 		return fmt.Errorf("%s is not a PEM certificate", certificatePath)
 	}
 	// The authority's list comes first, because Issue copies it.
-	for _, holder := range append([]string{filepath.Join(a.root, authorityDirectory)}, listIssuedDirectories(a.root)...) {
+	for _, holder := range append([]string{filepath.Join(a.root, authorityDirectory)},
+		listIssuedDirectories(a.root)...) {
 		if err := addRevocations(holder, pem.EncodeToMemory(block)); err != nil {
 			return err
 		}
@@ -51,7 +52,8 @@ func (a *Authority) copyRevocations(directory string) error {
 	return addRevocations(directory, revoked)
 }
 
-// addRevocations appends the PEM blocks of added that the list in directory lacks. It keeps what an operator has put there.
+// addRevocations appends the PEM blocks of added that the list in directory lacks. It keeps what an operator has put
+// there.
 func addRevocations(directory string, added []byte) error {
 	existing, err := readRevocations(directory)
 	if err != nil {

@@ -18,9 +18,15 @@ func BenchmarkRecord(b *testing.B) {
 	var position replication.Position
 	for b.Loop() {
 		position = replication.Position{Sequence: position.Sequence + 1, Revision: position.Revision + 1}
-		id := kv.RequestID{Writer: kv.WriterID(1+rand.IntN(writerCount)) << 40, Sequence: kv.RequestSequence(position.Sequence)}
-		response := &kv.Response{Revision: position.Revision, Result: kv.OpResult{Put: &kv.PutResponse{}, Revision: position.Revision}}
-		table.Record(&replication.Reply{ID: id, OldestPending: id.Sequence, Response: response, Sequence: position.Sequence}, position)
+		id := kv.RequestID{
+			Writer: kv.WriterID(1+rand.IntN(writerCount)) << 40, Sequence: kv.RequestSequence(position.Sequence),
+		}
+		response := &kv.Response{
+			Revision: position.Revision, Result: kv.OpResult{Put: &kv.PutResponse{}, Revision: position.Revision},
+		}
+		table.Record(&replication.Reply{
+			ID: id, OldestPending: id.Sequence, Response: response, Sequence: position.Sequence,
+		}, position)
 	}
 	runtime.GC()
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
@@ -40,7 +46,8 @@ func BenchmarkCapture(b *testing.B) {
 		b.Run(fmt.Sprint(writerCount), func(b *testing.B) {
 			table := NewTable(replication.Position{})
 			for index := 1; index <= writerCount; index++ {
-				table.Record(&replication.Reply{ID: kv.RequestID{Writer: kv.WriterID(index), Sequence: 1}}, replication.Position{Sequence: replication.Sequence(index)})
+				table.Record(&replication.Reply{ID: kv.RequestID{Writer: kv.WriterID(index), Sequence: 1}},
+					replication.Position{Sequence: replication.Sequence(index)})
 			}
 			for b.Loop() {
 				table.Capture()
@@ -59,11 +66,18 @@ func BenchmarkConcurrentWrites(b *testing.B) {
 		position = replication.Position{Sequence: position.Sequence + 1, Revision: position.Revision + 1}
 		index := rand.IntN(writerCount)
 		sequences[index]++
-		request := &kv.Request{ID: kv.RequestID{Writer: kv.WriterID(index + 1), Sequence: pendingCount + sequences[index]}, OldestPending: sequences[index]}
+		request := &kv.Request{
+			ID:            kv.RequestID{Writer: kv.WriterID(index + 1), Sequence: pendingCount + sequences[index]},
+			OldestPending: sequences[index],
+		}
 		if reply, err := table.Lookup(request); reply != nil || err != nil {
 			b.Fatalf("a new write got %v and %v", reply, err)
 		}
-		response := &kv.Response{Revision: position.Revision, Result: kv.OpResult{Put: &kv.PutResponse{}, Revision: position.Revision}}
-		table.Record(&replication.Reply{ID: request.ID, OldestPending: request.OldestPending, Response: response, Sequence: position.Sequence}, position)
+		response := &kv.Response{
+			Revision: position.Revision, Result: kv.OpResult{Put: &kv.PutResponse{}, Revision: position.Revision},
+		}
+		table.Record(&replication.Reply{
+			ID: request.ID, OldestPending: request.OldestPending, Response: response, Sequence: position.Sequence,
+		}, position)
 	}
 }

@@ -20,8 +20,13 @@ const (
 	maxExemptReplyBytes = 256
 )
 
+// The index of the small replies is built when they reach 1/buildIndexDivisor of their budget, and dropped below
+// 1/dropIndexDivisor. It affects no result. See journal/apply-goroutine.md.
+const buildIndexDivisor, dropIndexDivisor = 4, 16
+
 // replyBudget orders one class of replies by the sequence of the change that recorded them.
 type replyBudget struct {
+	// byAge may be nil while usedBytes is far below limitBytes.
 	byAge                 *btree.BTreeG[ageEntry]
 	usedBytes, limitBytes int
 }
@@ -31,14 +36,14 @@ type ageEntry struct {
 	id       kv.RequestID
 }
 
-func newReplyBudget(limitBytes int) replyBudget {
+func newAgeIndex() *btree.BTreeG[ageEntry] {
 	isOlder := func(a, b ageEntry) bool {
 		if a.sequence != b.sequence {
 			return a.sequence < b.sequence
 		}
 		return cmp.Or(cmp.Compare(a.id.Writer, b.id.Writer), cmp.Compare(a.id.Sequence, b.id.Sequence)) < 0
 	}
-	return replyBudget{byAge: btree.NewBTreeGOptions(isOlder, btree.Options{NoLocks: true}), limitBytes: limitBytes}
+	return btree.NewBTreeGOptions(isOlder, btree.Options{NoLocks: true})
 }
 
 func (t *Table) getBudget(stored storedReply) *replyBudget {
@@ -48,52 +53,79 @@ func (t *Table) getBudget(stored storedReply) *replyBudget {
 	return &t.small
 }
 
-// chargeReply and refundReply account for a reply that enters or leaves the table.
+// chargeReply and refundReply account for a reply that has entered or left the table.
 func (t *Table) chargeReply(stored storedReply) {
-	if budget := t.getBudget(stored); stored.cost > 0 {
-		budget.byAge.Set(ageEntry{stored.sequence, stored.id})
-		budget.usedBytes += stored.cost
-	}
 	t.replyBytes += stored.size
+	if stored.cost == 0 {
+		return
+	}
+	budget := t.getBudget(stored)
+	budget.usedBytes += stored.cost
+	if budget.byAge != nil {
+		budget.byAge.Set(ageEntry{stored.sequence, stored.id})
+	} else if budget.usedBytes > budget.limitBytes/buildIndexDivisor {
+		t.buildAgeIndex(budget)
+	}
 }
 
 func (t *Table) refundReply(stored storedReply) {
-	if budget := t.getBudget(stored); stored.cost > 0 {
-		budget.byAge.Delete(ageEntry{stored.sequence, stored.id})
-		budget.usedBytes -= stored.cost
-	}
 	t.replyBytes -= stored.size
+	if stored.cost == 0 {
+		return
+	}
+	budget := t.getBudget(stored)
+	budget.usedBytes -= stored.cost
+	// One large reply could take its budget from one threshold to the other.
+	if budget == &t.small && budget.usedBytes < budget.limitBytes/dropIndexDivisor {
+		budget.byAge = nil
+	} else if budget.byAge != nil {
+		budget.byAge.Delete(ageEntry{stored.sequence, stored.id})
+	}
 }
 
-// enforceBudgets discards the oldest replies until both classes fit. It leaves the horizon alone, so it refuses no new writer.
-// A large reply gives way to a small error, and a small one to its writer's DiscardedThrough.
+func (t *Table) buildAgeIndex(budget *replyBudget) {
+	budget.byAge = newAgeIndex()
+	var replies []storedReply
+	for writer := range t.writers.GetValues() {
+		replies = writer.appendReplies(replies[:0])
+		for _, stored := range replies {
+			if stored.cost > 0 && t.getBudget(stored) == budget {
+				budget.byAge.Set(ageEntry{stored.sequence, stored.id})
+			}
+		}
+	}
+}
+
+// enforceBudgets discards the oldest replies until both classes fit. It leaves the horizon alone, so it refuses no new
+// writer. A large reply gives way to a small error, and a small one to its writer's DiscardedThrough.
 func (t *Table) enforceBudgets() {
 	for t.large.usedBytes > t.large.limitBytes {
 		oldest, _ := t.large.byAge.Min()
-		t.addReply(t.removeReply(oldest.id), &replication.Reply{ID: oldest.id, Error: newDiscardedError(oldest.id), Sequence: oldest.sequence})
+		t.addReply(t.removeReply(oldest.id),
+			&replication.Reply{ID: oldest.id, Error: newDiscardedError(oldest.id), Sequence: oldest.sequence})
 	}
 	for t.small.usedBytes > t.small.limitBytes {
 		oldest, _ := t.small.byAge.Min()
 		writer := t.removeReply(oldest.id)
 		writer.DiscardedThrough = max(writer.DiscardedThrough, oldest.id.Sequence)
-		t.writers.Set(writer.ID, writer)
 	}
 }
 
-// removeReply returns the record of the reply's writer, which the caller must store.
-func (t *Table) removeReply(id kv.RequestID) writerRecord {
-	writer := t.getWriter(id.Writer)
+// removeReply returns the record of the reply's writer.
+func (t *Table) removeReply(id kv.RequestID) *writerRecord {
+	writer := t.getOrAddWriter(id.Writer)
 	stored := writer.latestReply
 	if stored.id == id && stored.encoded != nil {
 		writer.latestReply = storedReply{}
 	} else {
-		stored, _ = t.earlierReplies.Delete(storedReply{id: id})
-		writer.earlierReplyCount--
+		index, _ := writer.earlierReplies.findReply(id.Sequence)
+		stored = writer.earlierReplies.removeReply(index, t.generation)
 	}
 	t.refundReply(stored)
 	return writer
 }
 
 func newDiscardedError(id kv.RequestID) *kv.Error {
-	return kv.NewError(kv.CodeUnknownOutcome, "the reply to write %d of writer %d was discarded to bound memory", id.Sequence, id.Writer)
+	return kv.NewError(kv.CodeUnknownOutcome, "the reply to write %d of writer %d was discarded to bound memory",
+		id.Sequence, id.Writer)
 }

@@ -15,15 +15,14 @@ type Snapshot struct {
 
 // Capture returns a snapshot, whose first reader does the work.
 func (t *Table) Capture() Snapshot {
-	records, count, earlierReplies := t.writers.Capture(), t.writers.GetCount(), t.earlierReplies.Copy()
+	records, count := t.writers.Capture(), t.writers.GetCount()
+	t.generation++
 	return Snapshot{getSorted: sync.OnceValues(func() ([]replication.Writer, []storedReply) {
 		writers := make([]replication.Writer, 0, count)
-		replies := slices.Grow(earlierReplies.Items(), count)
+		replies := make([]storedReply, 0, count)
 		for record := range records {
 			writers = append(writers, record.Writer)
-			if record.latestReply.encoded != nil {
-				replies = append(replies, record.latestReply)
-			}
+			replies = record.appendReplies(replies)
 		}
 		slices.SortFunc(writers, func(a, b replication.Writer) int { return cmp.Compare(a.ID, b.ID) })
 		slices.SortFunc(replies, compareReplies)

@@ -1,8 +1,8 @@
 // Package dedup records the reply to each write, so that a retry is answered and not executed.
 //
 // A writer needs no registration. When a writer's record is evicted, the horizon rises to the position of
-// its last write. A request that was executed carries a floor before that position, so any other is new.
-// The floor has a sequence as well as a revision, because a write whose compare fails takes no revision.
+// its last write. A request that was executed carries a minimum revision before that position, so any other is new.
+// That minimum has a sequence as well as a revision, because a write whose compare fails takes no revision.
 package dedup
 
 import (
@@ -27,12 +27,11 @@ const (
 // Table holds writers and their replies. It is not safe for concurrent use.
 type Table struct {
 	writers pagedmap.Map[kv.WriterID, writerRecord]
-	// byActivity has an entry for each writer, at or before its last write. An entry moves only when it is next to be evicted.
+	// byActivity has an entry for each writer, at or before its last write. An entry moves only when it is next to be
+	// evicted.
 	byActivity *btree.Map[replication.Sequence, kv.WriterID]
-	// earlierReplies holds the replies that are not their writer's latest. A writer with one write at a time has none.
-	earlierReplies *btree.BTreeG[storedReply]
-	// hint holds the path of the last access to earlierReplies. One write makes several, all among its writer's replies.
-	hint btree.PathHint
+	// generation counts the calls of Capture.
+	generation uint64
 	// replyBytes sums GetReplySize.
 	replyBytes   int
 	small, large replyBudget
@@ -42,23 +41,29 @@ type Table struct {
 
 type writerRecord struct {
 	replication.Writer
-	latestReply       storedReply
-	earlierReplyCount int
+	latestReply storedReply
+	// earlierReplies is empty for a writer with one write at a time.
+	earlierReplies replyList
 	// highestSequence is at least that of every stored reply, so a higher one needs no search.
 	highestSequence kv.RequestSequence
 }
 
+// appendReplies appends all replies of w, in no particular order.
+func (w *writerRecord) appendReplies(replies []storedReply) []storedReply {
+	replies = append(replies, w.earlierReplies.getReplies()...)
+	if w.latestReply.encoded != nil {
+		replies = append(replies, w.latestReply)
+	}
+	return replies
+}
+
 // NewTable returns an empty table with the given eviction horizon.
 func NewTable(horizon replication.Position) *Table {
-	precedes := func(a, b storedReply) bool {
-		return a.id.Writer < b.id.Writer || a.id.Writer == b.id.Writer && a.id.Sequence < b.id.Sequence
-	}
 	return &Table{
-		byActivity:     new(btree.Map[replication.Sequence, kv.WriterID]),
-		earlierReplies: btree.NewBTreeGOptions(precedes, btree.Options{NoLocks: true}),
-		small:          newReplyBudget(smallBudgetBytes),
-		large:          newReplyBudget(largeBudgetBytes),
-		horizon:        horizon,
+		byActivity: new(btree.Map[replication.Sequence, kv.WriterID]),
+		small:      replyBudget{limitBytes: smallBudgetBytes},
+		large:      replyBudget{limitBytes: largeBudgetBytes, byAge: newAgeIndex()},
+		horizon:    horizon,
 	}
 }
 
@@ -71,8 +76,10 @@ func (t *Table) Lookup(request *kv.Request) (*replication.Reply, *kv.Error) {
 	id := request.ID
 	writer := t.getWriter(id.Writer)
 	stored := writer.latestReply
-	if stored.id != id && writer.earlierReplyCount > 0 && id.Sequence <= writer.highestSequence {
-		stored, _ = t.earlierReplies.Get(storedReply{id: id})
+	if stored.id != id && id.Sequence <= writer.highestSequence {
+		if index, found := writer.earlierReplies.findReply(id.Sequence); found {
+			stored = writer.earlierReplies.getReplies()[index]
+		}
 	}
 	if stored.id == id && stored.encoded != nil {
 		reply := &replication.Reply{}
@@ -82,15 +89,18 @@ func (t *Table) Lookup(request *kv.Request) (*replication.Reply, *kv.Error) {
 	switch {
 	case id.Sequence < writer.OldestPending:
 		return nil, kv.NewError(kv.CodeUnknownOutcome,
-			"the reply to write %d of writer %d was discarded; its oldest pending write is %d", id.Sequence, id.Writer, writer.OldestPending)
+			"the reply to write %d of writer %d was discarded; its oldest pending write is %d", id.Sequence, id.Writer,
+			writer.OldestPending)
 	case id.Sequence <= writer.DiscardedThrough && writer.DiscardedThrough > 0:
 		return nil, newDiscardedError(id)
 	case writer.mayHaveForgotten(request):
 		return nil, kv.NewError(kv.CodeUnknownOutcome,
-			"write %d of writer %d dates from revision %d, and replies up to revision %d were evicted", id.Sequence, id.Writer, request.Floor, writer.Horizon)
+			"write %d of writer %d dates from revision %d, and replies up to revision %d were evicted", id.Sequence,
+			id.Writer, request.Floor, writer.Horizon)
 	case id.Sequence < request.OldestPending || id.Sequence-request.OldestPending > maxPendingSpan:
 		return nil, kv.NewError(kv.CodeLimitExceeded,
-			"write sequence %d must be within %d after the oldest pending sequence %d", id.Sequence, maxPendingSpan, request.OldestPending)
+			"write sequence %d must be within %d after the oldest pending sequence %d", id.Sequence, maxPendingSpan,
+			request.OldestPending)
 	}
 	return nil, nil
 }
@@ -107,21 +117,34 @@ func (w *writerRecord) mayHaveForgotten(request *kv.Request) bool {
 func (t *Table) getWriter(id kv.WriterID) writerRecord {
 	writer, found := t.writers.Get(id)
 	if !found {
-		writer.ID, writer.Horizon, writer.HorizonSequence = id, t.horizon.Revision, t.horizon.Sequence
+		writer.Writer = t.newWriter(id)
 	}
 	return writer
+}
+
+// getOrAddWriter returns the record of id for the caller to modify.
+func (t *Table) getOrAddWriter(id kv.WriterID) *writerRecord {
+	writer, found := t.writers.GetOrAdd(id)
+	if !found {
+		writer.Writer = t.newWriter(id)
+	}
+	return writer
+}
+
+func (t *Table) newWriter(id kv.WriterID) replication.Writer {
+	return replication.Writer{ID: id, Horizon: t.horizon.Revision, HorizonSequence: t.horizon.Sequence}
 }
 
 // Record stores the reply of the write at position and discards the replies that it acknowledges.
 // Unless release v0.1.0 made reply, it also discards the oldest of those beyond the budget.
 func (t *Table) Record(reply *replication.Reply, position replication.Position) {
-	writer := t.getWriter(reply.ID.Writer)
+	writer := t.getOrAddWriter(reply.ID.Writer)
 	if writer.LastWrite.Sequence == 0 {
 		t.byActivity.Set(position.Sequence, writer.ID)
 	}
 	if reply.OldestPending > writer.OldestPending {
 		writer.OldestPending = reply.OldestPending
-		t.deleteReplies(&writer, writer.OldestPending-1)
+		t.deleteReplies(writer, writer.OldestPending-1)
 	}
 	writer.LastWrite = position
 	t.addReply(writer, reply)
@@ -137,17 +160,17 @@ func (t *Table) PutWriter(writer replication.Writer) {
 }
 
 // PutReply adds a copy of reply, after PutWriter has added its writer.
-func (t *Table) PutReply(reply *replication.Reply) { t.addReply(t.getWriter(reply.ID.Writer), reply) }
+func (t *Table) PutReply(reply *replication.Reply) {
+	t.addReply(t.getOrAddWriter(reply.ID.Writer), reply)
+}
 
-// addReply stores writer with reply as its latest.
-func (t *Table) addReply(writer writerRecord, reply *replication.Reply) {
+// addReply makes reply the latest of writer.
+func (t *Table) addReply(writer *writerRecord, reply *replication.Reply) {
 	if writer.latestReply.encoded != nil {
-		t.earlierReplies.SetHint(writer.latestReply, &t.hint)
-		writer.earlierReplyCount++
+		writer.earlierReplies.insertReply(writer.latestReply, t.generation)
 	}
 	writer.latestReply, writer.highestSequence = encodeReply(reply), max(writer.highestSequence, reply.ID.Sequence)
 	t.chargeReply(writer.latestReply)
-	t.writers.Set(writer.ID, writer)
 }
 
 func (t *Table) deleteReplies(writer *writerRecord, through kv.RequestSequence) {
@@ -155,17 +178,9 @@ func (t *Table) deleteReplies(writer *writerRecord, through kv.RequestSequence) 
 		t.refundReply(writer.latestReply)
 		writer.latestReply = storedReply{}
 	}
-	for ; writer.earlierReplyCount > 0; writer.earlierReplyCount-- {
-		var first storedReply
-		t.earlierReplies.AscendHint(storedReply{id: kv.RequestID{Writer: writer.ID}}, func(stored storedReply) bool {
-			first = stored
-			return false
-		}, &t.hint)
-		if first.id.Sequence > through {
-			return
-		}
-		t.earlierReplies.DeleteHint(first, &t.hint)
-		t.refundReply(first)
+	earlier := &writer.earlierReplies
+	for len(earlier.getReplies()) > 0 && earlier.getReplies()[0].id.Sequence <= through {
+		t.refundReply(earlier.removeReply(0, t.generation))
 	}
 }
 

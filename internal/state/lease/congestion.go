@@ -16,8 +16,8 @@ const (
 	// A group is congested from its minLateCount-th late renewal, while over one in lateWeight is late.
 	minLateCount = 3
 	lateWeight   = 100
-	// Each late renewal of a congested group defers expiry by as long as the congestion has lasted, within these bounds.
-	// A stalled connection backs off exponentially, so it can stay silent for that long again.
+	// Each late renewal of a congested group defers expiry by as long as the congestion has lasted, within these
+	// bounds. A stalled connection backs off exponentially, so it can stay unresponsive for that long again.
 	minDeferralDuration = replication.LeaseTime(time.Second)
 	maxDeferralDuration = replication.LeaseTime(10 * time.Second)
 
@@ -53,7 +53,8 @@ func (c *congestion) recordRenewal(isLate bool, clock replication.LeaseTime) {
 		c.lateScore = max(c.lateScore-1, 0)
 		return
 	}
-	if c.lateScore = min(c.lateScore+lateWeight, minLateCount*lateWeight); c.lateScore <= (minLateCount-1)*lateWeight {
+	c.lateScore = min(c.lateScore+lateWeight, minLateCount*lateWeight)
+	if c.lateScore <= (minLateCount-1)*lateWeight {
 		return
 	}
 	// Time without a deferral counts against the duration, so occasional late renewals do not add up.
@@ -66,13 +67,15 @@ func (c *congestion) isDeferred(clock replication.LeaseTime) bool {
 	return clock < c.lastLate+c.duration
 }
 
-// isLate reports whether a renewal that finds remaining of ttl is late. previousRemaining is what the previous one found, or 0.
+// isLate reports whether a renewal that finds remaining of ttl is late. previousRemaining is what the previous one
+// found, or 0.
 func isLate(ttl, remaining, previousRemaining time.Duration, hasSendClock bool) bool {
 	if hasSendClock {
 		// This holder renews every third of the TTL, so it is over deadlineMargin behind.
 		return remaining < ttl-ttl/3
 	}
-	// Any other has a schedule of its own, which may be slow or have jitter. A drain, for one, delays clientv3 by half a second.
+	// Any other has a schedule of its own, which may be slow or have jitter. A drain, for one, delays clientv3 by half
+	// a second.
 	return remaining < max(min(ttl/2, previousRemaining-ttl/6)-deadlineMargin, deadlineMargin)
 }
 

@@ -73,7 +73,8 @@ func simulateHolders(populations ...holders) [][]time.Duration {
 				renewal.SendClock = now
 			}
 			table.Renew(renewal)
-			if h.renewedAt, h.renewAt = now, now+p.period; p.drawGap != nil && now >= faultStart && now < faultEnd {
+			h.renewedAt, h.renewAt = now, now+p.period
+			if p.drawGap != nil && now >= faultStart && now < faultEnd {
 				h.renewAt = now + p.drawGap(random, p.ttl)
 			}
 		}
@@ -116,7 +117,10 @@ func TestSiteWideCongestionKeepsTheLeaseOfAGroupThatShowsNone(t *testing.T) {
 	congested := func(group replication.LeaseGroup) holders {
 		return holders{group: group, count: 300, ttl: 9 * time.Second, drawGap: drawCongestedGap}
 	}
-	stalled := holders{group: 3, count: 1, ttl: 9 * time.Second, drawGap: func(_ *rand.Rand, ttl time.Duration) time.Duration { return 2 * ttl }}
+	stalled := holders{group: 3, count: 1, ttl: 9 * time.Second,
+		drawGap: func(_ *rand.Rand, ttl time.Duration) time.Duration {
+			return 2 * ttl
+		}}
 	requireExpiries(t, simulateHolders(congested(1), congested(2), stalled)[2], 0, 0)
 
 	majority := holders{group: 4, count: 700, ttl: 9 * time.Second}
@@ -135,7 +139,8 @@ func TestHealthyGroupExpiresDeadLeasesOnTime(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			others.ttl = ttl
-			delays := simulateHolders(holders{count: 50, ttl: 3 * ttl, drawGap: drawCrash}, holders{count: 1000, ttl: ttl}, others)
+			delays := simulateHolders(holders{count: 50, ttl: 3 * ttl, drawGap: drawCrash},
+				holders{count: 1000, ttl: ttl}, others)
 			requireExpiries(t, delays[0], 50, deadlineMargin)
 		})
 	}
@@ -156,7 +161,8 @@ func TestDeferralOutlastsCongestionByItsDurationWithinBounds(t *testing.T) {
 			}
 		}
 		if end := clock + episode.expected; !c.isDeferred(end-1) || c.isDeferred(end) {
-			t.Errorf("the deferral outlasts %v of congestion by %v, expected %v", time.Duration(episode.duration), time.Duration(c.duration), time.Duration(episode.expected))
+			t.Errorf("the deferral outlasts %v of congestion by %v, expected %v", time.Duration(episode.duration),
+				time.Duration(c.duration), time.Duration(episode.expected))
 		}
 	}
 }

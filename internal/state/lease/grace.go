@@ -12,7 +12,8 @@ const (
 	GraceDuration = 6 * time.Second
 	// maxStallWithoutGrace is the longest wait that clients are promised, and from which their calls are refused.
 	maxStallWithoutGrace = 2 * time.Second
-	// heldTick is the Elapsed of a tick in the grace. It shows every node that writes commit, so a second stall is noticed.
+	// heldTick is the Elapsed of a tick in the grace. It shows every node that writes commit, so a second stall is
+	// noticed.
 	heldTick = time.Nanosecond
 	// minRunningAdvance exceeds the sum of all held ticks in a grace.
 	minRunningAdvance = replication.LeaseTime(time.Millisecond)
@@ -20,13 +21,14 @@ const (
 
 // ClockSample is what one node knows of the lease clock at one time.
 type ClockSample struct {
-	Clock      replication.LeaseTime
-	Branch     replication.Branch
-	HasLeases  bool
-	IsUnproven bool
+	Clock        replication.LeaseTime
+	Branch       replication.Branch
+	HasLeases    bool
+	IsUnverified bool
 }
 
-// Grace times the grace on one node. The zero value is a node that has just started, and takes that for the end of a stall.
+// Grace times the grace on one node. The zero value is a node that has just started, and takes that for the end of a
+// stall.
 type Grace struct {
 	branch replication.BranchID
 	clock  replication.LeaseTime
@@ -35,10 +37,11 @@ type Grace struct {
 	end        time.Time
 }
 
-// RecordSample must be called periodically in every role, because any node of either cluster may become the primary's leader.
+// RecordSample must be called periodically in every role, because any node of either cluster may become the primary's
+// leader. It must also get the last sample before a first lease.
 func (g *Grace) RecordSample(sample ClockSample, now time.Time) {
-	// A standby learns of a restart of the primary from its jump. A lossless one only changes the primary.
-	hasRestarted := sample.IsUnproven || sample.Branch.ID != g.branch && !sample.Branch.IsLossless
+	// A standby learns of a restart of the primary from its revision bump. A lossless one only changes the primary.
+	hasRestarted := sample.IsUnverified || sample.Branch.ID != g.branch && !sample.Branch.IsLossless
 	g.branch = sample.Branch.ID
 	switch {
 	case !sample.HasLeases:

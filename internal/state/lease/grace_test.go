@@ -33,7 +33,8 @@ func (c *graceCluster) run(duration time.Duration, canCommit bool) time.Duration
 			c.nodes[index].RecordSample(c.sample, c.now)
 		}
 		if canCommit && c.sample.HasLeases {
-			c.sample.Clock += replication.LeaseTime(c.nodes[c.leader].LimitTick(Tick{Elapsed: sampleInterval}, c.now).Elapsed)
+			c.sample.Clock += replication.LeaseTime(c.nodes[c.leader].LimitTick(Tick{Elapsed: sampleInterval},
+				c.now).Elapsed)
 		}
 	}
 	return time.Duration(c.sample.Clock - start).Truncate(time.Millisecond)
@@ -54,7 +55,11 @@ func TestGraceFollowsOnlyAStallOrARestartWithLeases(t *testing.T) {
 			c.now = c.now.Add(3 * time.Second)
 		}, true},
 		"another leader after the stall": {func(c *graceCluster) { stall(c); c.leader = 1 }, true},
-		"a second stall in the grace":    {func(c *graceCluster) { stall(c); c.run(2*time.Second, true); stall(c) }, true},
+		"a second stall in the grace": {func(c *graceCluster) {
+			stall(c)
+			c.run(2*time.Second, true)
+			stall(c)
+		}, true},
 		"a stall without leases": {func(c *graceCluster) {
 			c.sample.HasLeases = false
 			stall(c)
@@ -66,13 +71,15 @@ func TestGraceFollowsOnlyAStallOrARestartWithLeases(t *testing.T) {
 			c.run(2*sampleInterval, true)
 			c.leader = 1
 		}, false},
-		"the mirror delivers a restart's jump":  {func(c *graceCluster) { c.sample.Branch.ID++ }, true},
-		"a running source takes authority back": {func(c *graceCluster) { c.sample.Branch = replication.Branch{ID: 1, IsLossless: true} }, false},
-		"a running leader was unproven": {func(c *graceCluster) {
+		"the mirror delivers a restart's bump": {func(c *graceCluster) { c.sample.Branch.ID++ }, true},
+		"a running source takes authority back": {func(c *graceCluster) {
+			c.sample.Branch = replication.Branch{ID: 1, IsLossless: true}
+		}, false},
+		"a running leader was unverified": {func(c *graceCluster) {
 			c.run(time.Second, true)
-			c.sample.IsUnproven = true
+			c.sample.IsUnverified = true
 			c.run(time.Second, false)
-			c.sample.IsUnproven = false
+			c.sample.IsUnverified = false
 		}, true},
 	} {
 		t.Run(name, func(t *testing.T) {

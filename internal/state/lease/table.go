@@ -20,7 +20,8 @@ import (
 )
 
 const (
-	// MinTTLSeconds outlasts the longest promised wait and a client's interval between renewals. A shorter TTL is raised to it.
+	// MinTTLSeconds outlasts the longest promised wait and a client's interval between renewals. A shorter TTL is
+	// raised to it.
 	MinTTLSeconds = 5
 	// MinTTLSecondsBeforeVersion4 is etcd's minimum.
 	MinTTLSecondsBeforeVersion4 = 2
@@ -104,7 +105,9 @@ func (t *Table) Contains(id kv.LeaseID) bool {
 
 // NewLease returns a lease whose TTL starts now. It does not add it.
 func (t *Table) NewLease(id kv.LeaseID, ttlSeconds int64) replication.Lease {
-	return replication.Lease{ID: id, TTLSeconds: ttlSeconds, Deadline: t.GetDeadlineAfter(time.Duration(ttlSeconds) * time.Second)}
+	return replication.Lease{
+		ID: id, TTLSeconds: ttlSeconds, Deadline: t.GetDeadlineAfter(time.Duration(ttlSeconds) * time.Second),
+	}
 }
 
 // GetDeadlineAfter returns a reading that the clock reaches no sooner than duration after the current command was sent.
@@ -147,7 +150,8 @@ func (t *Table) Renew(renewal kv.LeaseRenewal) {
 		return
 	}
 	ttl, remaining := time.Duration(lease.TTLSeconds)*time.Second, time.Duration(lease.Deadline-t.clock)
-	t.groups[lease.Group].congestion.recordRenewal(isLate(ttl, remaining, lease.previousRemaining, renewal.SendClock > 0), t.clock)
+	t.groups[lease.Group].congestion.recordRenewal(isLate(ttl, remaining, lease.previousRemaining,
+		renewal.SendClock > 0), t.clock)
 	lease.previousRemaining = remaining
 	deadline := t.NewLease(lease.ID, lease.TTLSeconds).Deadline
 	if renewal.SendClock > 0 {
@@ -164,7 +168,8 @@ func (t *Table) Delete(id kv.LeaseID) {
 	if lease, found := t.byID.Get(id); found {
 		t.byID.Delete(id)
 		index := t.groups[lease.Group].byDeadline
-		if index.Delete(deadlineEntry{lease.indexedDeadline, id}); index.Len() == 0 {
+		index.Delete(deadlineEntry{lease.indexedDeadline, id})
+		if index.Len() == 0 {
 			delete(t.groups, lease.Group)
 		}
 		t.digest -= hashLease(lease.Lease)

@@ -61,13 +61,17 @@ func TestGroupsTakeTurnsToExpireInDeadlineOrder(t *testing.T) {
 					rebuilt.Put(lease)
 				}
 				if rebuilt.GetDigest() != table.GetDigest() || len(rebuilt.groups) != len(table.groups) {
-					t.Fatalf("leases %+v have digest %x and %d groups; expected %x and %d", leases, table.GetDigest(), len(table.groups), rebuilt.GetDigest(), len(rebuilt.groups))
+					t.Fatalf("leases %+v have digest %x and %d groups; expected %x and %d", leases, table.GetDigest(),
+						len(table.groups), rebuilt.GetDigest(), len(rebuilt.groups))
 				}
 				deferral := Deferral{Groups: []replication.LeaseGroup{drawGroup.Draw(t, "deferred")}}
 				leases = slices.DeleteFunc(leases, func(lease replication.Lease) bool {
-					return lease.Deadline > table.GetClock() || lease.Group == deferral.Groups[0] && time.Duration(table.GetClock()-lease.Deadline) < MaxExpiryDelay
+					return lease.Deadline > table.GetClock() || lease.Group == deferral.Groups[0] &&
+						time.Duration(table.GetClock()-lease.Deadline) < MaxExpiryDelay
 				})
-				slices.SortStableFunc(leases, func(a, b replication.Lease) int { return cmp.Compare(a.Deadline, b.Deadline) })
+				slices.SortStableFunc(leases, func(a, b replication.Lease) int {
+					return cmp.Compare(a.Deadline, b.Deadline)
+				})
 				turns, counts := map[kv.LeaseID]int{}, map[replication.LeaseGroup]int{}
 				for _, lease := range leases {
 					turns[lease.ID] = counts[lease.Group]
@@ -101,7 +105,8 @@ func BenchmarkRenew(b *testing.B) {
 		table.Put(table.NewLease(ids[i], 10))
 	}
 	for i := 0; b.Loop(); i++ {
-		if table.Renew(kv.LeaseRenewal{Lease: ids[i%leaseCount]}); i%renewalsPerTick == 0 {
+		table.Renew(kv.LeaseRenewal{Lease: ids[i%leaseCount]})
+		if i%renewalsPerTick == 0 {
 			table.SetClock(table.GetClock() + replication.LeaseTime(100*time.Millisecond))
 		}
 	}

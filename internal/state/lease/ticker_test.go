@@ -26,9 +26,11 @@ func TestLeaseNeverExpiresEarly(t *testing.T) {
 			index := rapid.IntRange(0, 1).Draw(t, "ticker")
 			switch {
 			case rapid.IntRange(0, 60).Draw(t, "renew") == 7:
-				sentAt := now.Add(-time.Duration(rapid.Int64Range(0, int64(now.Sub(renewedAt))).Draw(t, "renewal_delay_ns")))
+				sentAt := now.Add(
+					-time.Duration(rapid.Int64Range(0, int64(now.Sub(renewedAt))).Draw(t, "renewal_delay_ns")))
 				table.Renew(kv.LeaseRenewal{Lease: 1, SendClock: sample.GetSendClock(sentAt)})
-				renewedAt, sample = sentAt, kv.LeaseClockSample{Reading: time.Duration(table.GetClock()), SentAt: sentAt}
+				renewedAt, sample = sentAt,
+					kv.LeaseClockSample{Reading: time.Duration(table.GetClock()), SentAt: sentAt}
 			case pending[index] == nil:
 				if tick, due := tickers[index].GetTick(0, table.GetClock(), now); due {
 					pending[index] = &proposal{tick, now}
@@ -61,7 +63,8 @@ func TestDeadLeaseExpiresAlthoughLeadersChangeFasterThanItsTTL(t *testing.T) {
 		}
 	}
 	if !hasExpiredLease(table) {
-		t.Fatalf("a 10 s lease is alive after 12 leaders of 1 s each; the clock reads %v", time.Duration(table.GetClock()))
+		t.Fatalf("a 10 s lease is alive after 12 leaders of 1 s each; the clock reads %v",
+			time.Duration(table.GetClock()))
 	}
 }
 

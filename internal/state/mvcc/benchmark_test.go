@@ -34,7 +34,9 @@ func loadStore(b *testing.B) *Store {
 	loader := NewLoader(2)
 	var page []kv.KeyValue
 	for index := range *benchmarkKeyCount {
-		page = append(page, kv.KeyValue{Key: formatBenchmarkKey(index), Value: benchmarkValue, CreateRevision: 2, ModRevision: 2, Version: 1})
+		page = append(page, kv.KeyValue{
+			Key: formatBenchmarkKey(index), Value: benchmarkValue, CreateRevision: 2, ModRevision: 2, Version: 1,
+		})
 		if len(page) == 2000 || index == *benchmarkKeyCount-1 {
 			if err := loader.AddBase(page); err != nil {
 				b.Fatal(err)
@@ -92,7 +94,8 @@ func BenchmarkRead(b *testing.B) {
 	}{
 		{"random key", kv.RangeRequest{}},
 		{"key with 50000 versions", kv.RangeRequest{Keys: kv.SingleKey("frequent")}},
-		{"lock with 50000 deleted keys", kv.RangeRequest{Keys: kv.Prefix("lock/"), SortBy: kv.FieldCreateRevision, Limit: 1}},
+		{"lock with 50000 deleted keys",
+			kv.RangeRequest{Keys: kv.Prefix("lock/"), SortBy: kv.FieldCreateRevision, Limit: 1}},
 		{"100 keys and the count of all", kv.RangeRequest{Keys: kv.Prefix("state/"), Limit: 100}},
 	} {
 		for _, lag := range []kv.Revision{0, 100, 200_000} {
@@ -112,7 +115,7 @@ func BenchmarkRead(b *testing.B) {
 	b.Run("scan all history", func(b *testing.B) {
 		b.ReportAllocs()
 		for b.Loop() {
-			for after := store.GetHistoryFloor(); after < store.GetRevision(); {
+			for after := store.GetHistoryLowerBound(); after < store.GetRevision(); {
 				_, after, _ = store.ScanHistory(after, store.GetRevision(), 1<<20)
 			}
 		}
@@ -131,7 +134,9 @@ func BenchmarkRead(b *testing.B) {
 func BenchmarkWriteDuringTrim(b *testing.B) {
 	for name, prepare := range map[string]func(*testing.B, *Store, [][]byte){
 		"remove": func(b *testing.B, store *Store, _ [][]byte) {
-			deleteKeys(b, store, kv.KeyRange{Key: formatBenchmarkKey(0), End: formatBenchmarkKey(*benchmarkKeyCount / 4)})
+			deleteKeys(b, store, kv.KeyRange{
+				Key: formatBenchmarkKey(0), End: formatBenchmarkKey(*benchmarkKeyCount / 4),
+			})
 		},
 		"relocate": func(_ *testing.B, store *Store, keys [][]byte) {
 			for _, key := range keys {

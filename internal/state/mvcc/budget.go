@@ -23,13 +23,16 @@ type cost struct {
 
 // countReachableKeys bounds the keys that the op which is being prepared can find in keys at revision,
 // the further keys that it must pass, and those of both that have a later version.
-func (e *execution) countReachableKeys(keys kv.KeyRange, revision kv.Revision) (foundCount, passedCount, changedCount int64) {
+func (e *execution) countReachableKeys(
+	keys kv.KeyRange, revision kv.Revision,
+) (foundCount, passedCount, changedCount int64) {
 	switch {
 	case keys.IsSingleKey():
 		return 1, 0, 0
 	case revision > 0:
 		count := e.countKeys(keys, revision)
-		return count.live, count.absent + e.cost.putCount, min(count.changed+e.cost.deleteCount, count.live+count.absent) + e.cost.putCount
+		return count.live, count.absent + e.cost.putCount,
+			min(count.changed+e.cost.deleteCount, count.live+count.absent) + e.cost.putCount
 	}
 	return e.countKeys(keys, e.base).live + e.cost.putCount, 0, 0
 }
@@ -91,9 +94,9 @@ func (e *execution) addRangeCost(request *kv.RangeRequest) {
 	}
 }
 
-// recordHistoryScan notes a scan of keys that meets versions after its revision, and reports whether it fits in a free pass.
-// For each such key it searches the versions and passes up to a leaf's worth of old deletes. Both differ between replicas,
-// so the scans after the free passes pay for the worst case. No other key has that cost; see node.liveMask.
+// recordHistoryScan notes a scan of keys that meets versions after its revision, and reports whether it fits in a free
+// pass. For each such key it searches the versions and passes up to a leaf's worth of old deletes. Both differ between
+// replicas, so the scans after the free passes pay for the worst case. No other key has that cost; see node.liveMask.
 func (e *execution) recordHistoryScan(keys kv.KeyRange) (isFree bool) {
 	for index := range e.cost.freePasses {
 		if pass := &e.cost.freePasses[index]; !pass.overlapsRange(keys) {
@@ -122,7 +125,8 @@ func (e *execution) countValueSteps(request *kv.RangeRequest) (stepCount int64) 
 func (e *execution) checkScanCount(scanCount int64) error {
 	if limit := e.environment.MaxScanCount; limit > 0 && scanCount > limit {
 		return kv.NewError(kv.CodeReplyTooLarge,
-			"the write was not executed: its compares and ranges would examine more than %d keys or KiB of values; use narrower ranges, or read outside the transaction", limit)
+			"the write was not executed: its compares and ranges would examine more than %d keys or KiB of values; "+
+				"use narrower ranges, or read outside the transaction", limit)
 	}
 	return nil
 }
@@ -135,11 +139,13 @@ func (e *execution) checkReplySize(op *kv.Op) error {
 		return nil
 	}
 	run := dryRun{execution: e, outcomes: e.outcomes, remainingBytes: limit}
-	if run.measureOp(op); run.err != nil || run.remainingBytes >= 0 {
+	run.measureOp(op)
+	if run.err != nil || run.remainingBytes >= 0 {
 		return run.err
 	}
 	return kv.NewError(kv.CodeReplyTooLarge,
-		"the write was not executed: its reply would exceed the limit of %d bytes; ask for fewer keys or previous values, or read them outside the write", limit)
+		"the write was not executed: its reply would exceed the limit of %d bytes; ask for fewer keys or previous "+
+			"values, or read them outside the write", limit)
 }
 
 // getReplySize returns what r adds to kv.OpResult.GetSize.

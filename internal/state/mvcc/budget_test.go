@@ -63,7 +63,8 @@ func TestScanLimitCountsExaminedKeys(t *testing.T) {
 	}
 	compare := kv.Compare{Keys: allKeys, Field: kv.FieldVersion, Operator: kv.Greater}
 	sorted := kv.Op{Range: &kv.RangeRequest{Keys: allKeys, SortBy: kv.FieldCreateRevision, Limit: 1}}
-	first, count := kv.Op{Range: &kv.RangeRequest{Keys: allKeys, Limit: 1}}, kv.Op{Range: &kv.RangeRequest{Keys: allKeys, CountOnly: true}}
+	first, count := kv.Op{Range: &kv.RangeRequest{Keys: allKeys, Limit: 1}},
+		kv.Op{Range: &kv.RangeRequest{Keys: allKeys, CountOnly: true}}
 	for name, test := range map[string]struct {
 		txn      kv.TxnRequest
 		expected error
@@ -128,7 +129,11 @@ func BenchmarkBulkDelete(b *testing.B) {
 				b.StopTimer()
 				store := New()
 				for index := range 1_000_000 {
-					executeOp(b, store, kv.Op{Put: &kv.PutRequest{Key: fmt.Appendf(nil, "/registry/pods/%025d", index), Value: make([]byte, 100), Lease: 1}})
+					executeOp(b, store, kv.Op{
+						Put: &kv.PutRequest{
+							Key: fmt.Appendf(nil, "/registry/pods/%025d", index), Value: make([]byte, 100), Lease: 1,
+						},
+					})
 				}
 				b.StartTimer()
 				deleteAll(store)

@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"runtime"
 	"slices"
 	"sort"
@@ -53,7 +54,8 @@ func (s *Store) buildIndex(base, history []*record, runSteps StepRunner) {
 	s.historyBytes.Store(s.log.historyTotal)
 }
 
-// StepRunner calls runStep for each index below stepCount, in any order and on any goroutines. A step takes about a millisecond.
+// StepRunner calls runStep for each index below stepCount, in any order and on any goroutines. A step takes about a
+// millisecond.
 type StepRunner func(stepCount int, runStep func(index int))
 
 func runInParallel(taskCount int, runTask func(index int)) {
@@ -83,7 +85,9 @@ func splitIntoBuckets(base, history []*record, runSteps StepRunner) []bucket {
 	runSteps((len(history)+bucketLength-1)/bucketLength, func(part int) {
 		for index := part * bucketLength; index < min((part+1)*bucketLength, len(history)); index++ {
 			key := history[index].getKey()
-			bucketIndexes[index] = int32(sort.Search(len(bounds), func(i int) bool { return bytes.Compare(bounds[i], key) > 0 }))
+			bucketIndexes[index] = int32(sort.Search(len(bounds), func(i int) bool {
+				return bytes.Compare(bounds[i], key) > 0
+			}))
 		}
 	})
 	buckets := make([]bucket, len(bounds)+1)
@@ -121,9 +125,7 @@ func (b *bucket) buildLeaves(previous []*record) {
 
 // mergeVersions returns the latest record of each key, in key order.
 func (b *bucket) mergeVersions(previous []*record) []*record {
-	slices.SortFunc(b.history, func(first, second *record) int {
-		return cmp.Or(bytes.Compare(first.getKey(), second.getKey()), cmp.Compare(first.position, second.position))
-	})
+	sortByKey(b.history)
 	base, latest := b.base, make([]*record, 0, len(b.base)+len(b.history))
 	for _, r := range b.history {
 		for len(base) > 0 && bytes.Compare(base[0].getKey(), r.getKey()) <= 0 {
@@ -136,6 +138,44 @@ func (b *bucket) mergeVersions(previous []*record) []*record {
 		}
 	}
 	return append(latest, base...)
+}
+
+// sortByKey is a stable sort. It compares the eight bytes that follow the keys' common prefix, and reads the records,
+// which are scattered over the heap, only if those are equal.
+func sortByKey(records []*record) {
+	if len(records) == 0 {
+		return
+	}
+	prefix := records[0].getKey()
+	for _, r := range records {
+		if key := r.getKey(); !bytes.HasPrefix(key, prefix) {
+			length := 0
+			for length < len(key) && key[length] == prefix[length] {
+				length++
+			}
+			prefix = prefix[:length]
+		}
+	}
+	type sortKey struct {
+		abbreviation uint64
+		index        int
+	}
+	keys := make([]sortKey, len(records))
+	for index, r := range records {
+		var padded [8]byte
+		copy(padded[:], r.getKey()[len(prefix):])
+		keys[index] = sortKey{binary.BigEndian.Uint64(padded[:]), index}
+	}
+	unsorted := slices.Clone(records)
+	slices.SortFunc(keys, func(a, b sortKey) int {
+		if a.abbreviation != b.abbreviation {
+			return cmp.Compare(a.abbreviation, b.abbreviation)
+		}
+		return cmp.Or(bytes.Compare(unsorted[a.index].getKey(), unsorted[b.index].getKey()), a.index-b.index)
+	})
+	for index, key := range keys {
+		records[index] = unsorted[key.index]
+	}
 }
 
 // buildTree returns the root above level, which is not empty. lowerBounds holds the first key of each of its nodes.

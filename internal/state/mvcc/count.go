@@ -12,7 +12,7 @@ import (
 type keyCount struct {
 	live int64
 	// absent counts the keys that exist only at a later revision, which a scan must visit too. Earlier deletes
-	// are not counted: whether a replica still holds them depends on its history floor.
+	// are not counted: whether a replica still holds them depends on its history lower bound.
 	absent int64
 	// changed counts the keys that have a later version, which include the absent ones.
 	changed     int64
@@ -20,7 +20,10 @@ type keyCount struct {
 }
 
 func (c *keyCount) add(other keyCount) {
-	*c = keyCount{c.live + other.live, c.absent + other.absent, c.changed + other.changed, max(c.first, other.first), min(c.last, other.last)}
+	*c = keyCount{
+		c.live + other.live, c.absent + other.absent, c.changed + other.changed, max(c.first, other.first),
+		min(c.last, other.last),
+	}
 }
 
 // emptySubtrees holds the counts without a live key that one op has made of inner nodes, in revision order.
@@ -80,7 +83,9 @@ func (e *execution) countKeys(keys kv.KeyRange, revision kv.Revision) keyCount {
 
 func (e *execution) countSubtree(subtree *node, revision kv.Revision) keyCount {
 	if count, known := subtree.getCountAt(revision); known {
-		return keyCount{live: count, first: min(revision, kv.Revision(subtree.lastChange.Load())), last: max(revision, e.base)}
+		return keyCount{
+			live: count, first: min(revision, kv.Revision(subtree.lastChange.Load())), last: max(revision, e.base),
+		}
 	}
 	recorded, recordIndex := e.emptySubtrees.findCount(subtree, revision)
 	if recorded != nil {

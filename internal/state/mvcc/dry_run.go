@@ -96,7 +96,8 @@ func (d *dryRun) measureRange(request *kv.RangeRequest) {
 
 // chargeSteps reports whether the dry run may continue.
 func (d *dryRun) chargeSteps(stepCount int) bool {
-	if d.scanCount += int64(stepCount); d.execution.environment.ChargesAllWork {
+	d.scanCount += int64(stepCount)
+	if d.execution.environment.ChargesAllWork {
 		d.err = d.execution.checkScanCount(d.scanCount)
 	}
 	return d.err == nil
@@ -125,7 +126,8 @@ func (d *dryRun) visitKeys(keys kv.KeyRange, descending bool, visit func(*record
 				break
 			}
 			d.execution.countStep(int(put.keyLength))
-			if hasOwn = advance(); !d.chargeSteps(int(put.keyLength)/bytesPerStep) || !visit(put) {
+			hasOwn = advance()
+			if !d.chargeSteps(int(put.keyLength)/bytesPerStep) || !visit(put) {
 				return false
 			}
 			if order == 0 {

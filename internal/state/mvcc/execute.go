@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
+	"sync"
 
 	"github.com/zorvanne/cutover/kv"
 )
@@ -31,7 +32,9 @@ type Environment struct {
 // Execute runs op, which has passed kv.Request.Validate, and returns its events.
 // It takes one revision if op changes a key, and has no effect if it returns an error.
 func (s *Store) Execute(op *kv.Op, environment Environment) (kv.OpResult, []kv.Event, error) {
-	e := execution{write: s.beginWrite(), environment: environment, refusesLargeReply: true}
+	e := acquireExecution(s.beginWrite(), environment)
+	defer e.release()
+	e.refusesLargeReply = true
 	defer s.writeMutex.Unlock()
 	result, err := e.execute(op)
 	return result, e.events, err
@@ -39,8 +42,11 @@ func (s *Store) Execute(op *kv.Op, environment Environment) (kv.OpResult, []kv.E
 
 // ExecuteUnrefused is Execute, except that an op whose reply exceeds environment.MaxReplyBytes takes effect.
 // Its result is then empty, and omittedBytes is the size that it would have.
-func (s *Store) ExecuteUnrefused(op *kv.Op, environment Environment) (result kv.OpResult, events []kv.Event, omittedBytes int, err error) {
-	e := execution{write: s.beginWrite(), environment: environment}
+func (s *Store) ExecuteUnrefused(
+	op *kv.Op, environment Environment,
+) (result kv.OpResult, events []kv.Event, omittedBytes int, err error) {
+	e := acquireExecution(s.beginWrite(), environment)
+	defer e.release()
 	defer s.writeMutex.Unlock()
 	if result, err = e.execute(op); e.isReplyTooLarge() {
 		result, omittedBytes = kv.OpResult{}, e.replyBytes
@@ -52,7 +58,7 @@ func (e *execution) execute(op *kv.Op) (kv.OpResult, error) {
 	e.oldestRead, e.maxEventBytes = e.base, e.environment.MaxEventBytes
 	err := e.prepare(op)
 	if err == nil {
-		err = e.store.checkFloor(e.oldestRead)
+		err = e.store.checkLowerBound(e.oldestRead)
 	}
 	if err == nil && e.refusesLargeReply {
 		err = e.checkReplySize(op)
@@ -88,6 +94,21 @@ type execution struct {
 	// liveRecords holds the results of listLiveRecords, and visitCount counts the records that visitKeys has examined.
 	liveRecords map[*node][]*record
 	visitCount  int
+}
+
+// executionPool spares each op an allocation of eight cache lines.
+var executionPool = sync.Pool{New: func() any { return new(execution) }}
+
+// acquireExecution returns an execution that is valid until its release.
+func acquireExecution(w write, environment Environment) *execution {
+	e := executionPool.Get().(*execution)
+	e.write, e.environment = w, environment
+	return e
+}
+
+func (e *execution) release() {
+	*e = execution{}
+	executionPool.Put(e)
 }
 
 func (e *execution) prepare(op *kv.Op) (err error) {
@@ -149,7 +170,8 @@ func (e *execution) preparePut(request *kv.PutRequest) error {
 		return kv.NewError(kv.CodeLeaseNotFound, "lease %d not found", request.Lease)
 	}
 	if (request.KeepValue || request.KeepLease) && !e.store.index.find(request.Key).isLive() {
-		return kv.NewError(kv.CodeKeyNotFound, "key %.64q does not exist, so its value or lease cannot be kept", request.Key)
+		return kv.NewError(kv.CodeKeyNotFound, "key %.64q does not exist, so its value or lease cannot be kept",
+			request.Key)
 	}
 	if request.Lease != 0 && e.environment.LeasedPutRefusal != nil {
 		return e.environment.LeasedPutRefusal
@@ -164,7 +186,8 @@ func (e *execution) evaluateCompare(compare *kv.Compare) bool {
 		e.cost.scanCount++
 		if compare.Field == kv.FieldValue {
 			comparedBytes := min(len(compare.Value), int(r.valueLength))
-			if e.countStep(comparedBytes); e.environment.ChargesAllWork {
+			e.countStep(comparedBytes)
+			if e.environment.ChargesAllWork {
 				e.cost.scanCount += int64(comparedBytes / bytesPerStep)
 			}
 		}
@@ -271,7 +294,10 @@ func (e *execution) runPut(request *kv.PutRequest) *kv.PutResponse {
 
 // newVersion returns what request makes of previous. kept has the value and the lease that it may keep.
 func (e *execution) newVersion(request *kv.PutRequest, previous, kept *record) kv.KeyValue {
-	keyValue := kv.KeyValue{Key: request.Key, Value: request.Value, Lease: request.Lease, CreateRevision: e.base + 1, ModRevision: e.base + 1, Version: 1}
+	keyValue := kv.KeyValue{
+		Key: request.Key, Value: request.Value, Lease: request.Lease, CreateRevision: e.base + 1,
+		ModRevision: e.base + 1, Version: 1,
+	}
 	if previous.isLive() {
 		keyValue.CreateRevision, keyValue.Version = previous.createRevision, previous.version+1
 	}

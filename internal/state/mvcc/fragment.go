@@ -11,7 +11,9 @@ type HistoryCursor struct {
 
 // ScanEvents returns the events from cursor through revision through, without Previous. A page ends with
 // the event that reaches maxBytes, even inside a revision. After the last page, next.Revision is through.
-func (s *Store) ScanEvents(cursor HistoryCursor, through kv.Revision, maxBytes int) (events []kv.Event, next HistoryCursor, err error) {
+func (s *Store) ScanEvents(
+	cursor HistoryCursor, through kv.Revision, maxBytes int,
+) (events []kv.Event, next HistoryCursor, err error) {
 	events, next.Revision, err = readHistory(s, cursor.Revision, through, func() ([]kv.Event, kv.Revision) {
 		end := s.log.findPositionAfter(through)
 		start := s.log.findPositionAfter(cursor.Revision)

@@ -8,10 +8,10 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// Jump raises the revision to revision without an event, and has no effect if it is not higher.
+// Bump raises the revision to revision without an event, and has no effect if it is not higher.
 // The skipped revisions may have been assigned in a history that was lost, so they read as compacted.
 // firstUncertain is that of replication.Gap. It does not reach back past the previous gap, which has its own.
-func (s *Store) Jump(revision, firstUncertain kv.Revision) {
+func (s *Store) Bump(revision, firstUncertain kv.Revision) {
 	w := s.beginWrite()
 	defer s.writeMutex.Unlock()
 	if revision > w.base {
@@ -26,7 +26,7 @@ func (s *Store) addGap(gap replication.Gap) {
 	s.revision.Store(int64(gap.To))
 }
 
-// GetGaps returns, in order, the gaps that end after revision and after the history floor.
+// GetGaps returns, in order, the gaps that end after revision and after the history lower bound.
 func (s *Store) GetGaps(revision kv.Revision) []replication.Gap {
 	gaps := *s.gaps.Load()
 	first := sort.Search(len(gaps), func(index int) bool { return gaps[index].To > revision })
@@ -97,7 +97,7 @@ func isUncertain(revision kv.Revision, gap *replication.Gap) bool {
 // It affects reads and watches, but not Execute, whose replay must give the results that feature version 2 gave.
 func (s *Store) AnnounceGap(gap replication.Gap) { s.announcedGap.Store(&gap) }
 
-// GetAnnouncedGap returns the gap of AnnounceGap until the next jump, or nil.
+// GetAnnouncedGap returns the gap of AnnounceGap until the next revision bump, or nil.
 func (s *Store) GetAnnouncedGap() *replication.Gap { return s.announcedGap.Load() }
 
 // FindEventGapEnd is FindUncertainGapEnd, but includes an announced gap.
@@ -108,7 +108,8 @@ func (s *Store) FindEventGapEnd(revision kv.Revision) kv.Revision {
 	return s.FindUncertainGapEnd(revision)
 }
 
-// CheckGapEnd returns kv.CodeCompacted if the cursor that a watch or a read names is uncertain, unless gapEnd shows that it is of this history.
+// CheckGapEnd returns kv.CodeCompacted if the cursor that a watch or a read names is uncertain, unless gapEnd shows
+// that it is of this history.
 func (s *Store) CheckGapEnd(cursor, gapEnd kv.Revision) error {
 	if end := s.FindEventGapEnd(cursor); end != 0 && end != gapEnd {
 		return newGapError(cursor, end)
@@ -126,7 +127,8 @@ func (s *Store) checkCursor(cursor kv.Revision) error {
 }
 
 func newGapError(revision, end kv.Revision) error {
-	err := kv.NewError(kv.CodeCompacted, "revision %d is not in this history: the cluster restarted and continued at revision %d", revision, end)
+	err := kv.NewError(kv.CodeCompacted,
+		"revision %d is not in this history: the cluster restarted and continued at revision %d", revision, end)
 	err.CompactRevision = end
 	return err
 }

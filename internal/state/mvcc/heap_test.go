@@ -71,13 +71,13 @@ func BenchmarkSteadyState(b *testing.B) {
 				if interval == intervalCount/2 {
 					putTime, trimTime = 0, 0
 				}
-				floor, start := store.GetRevision(), time.Now()
+				lowerBound, start := store.GetRevision(), time.Now()
 				for range keyCount / 8 {
 					applyPut(store, formatBenchmarkKey(drawZipfIndex(random, keyCount, exponent)))
 				}
 				putTime += time.Since(start)
 				start = time.Now()
-				store.Trim(floor)
+				store.Trim(lowerBound)
 				trimTime += time.Since(start)
 			}
 			b.ReportMetric(float64(putTime)/float64(keyCount), "ns/put")

@@ -83,7 +83,9 @@ func (s *Store) ScanHistory(after, through kv.Revision, maxBytes int) (events []
 		start, eventCount := s.log.findPositionAfter(after), 0
 		last := s.scanLog(kv.Prefix(""), start, through, maxBytes, math.MaxInt, func(_, _ *record) { eventCount++ })
 		events := make([]kv.Event, 0, eventCount)
-		s.scanLog(kv.Prefix(""), start, last, math.MaxInt, math.MaxInt, func(r, _ *record) { events = append(events, r.getEvent()) })
+		s.scanLog(kv.Prefix(""), start, last, math.MaxInt, math.MaxInt, func(r, _ *record) {
+			events = append(events, r.getEvent())
+		})
 		return events, last
 	})
 }
@@ -92,7 +94,9 @@ func (s *Store) ScanHistory(after, through kv.Revision, maxBytes int) (events []
 // (after, last]. It pages like ScanHistory, but also ends a page after a bounded amount of work.
 // For a rarely written range, the cost follows the matches and not the number of revisions.
 // It returns kv.CodeCompacted if after is a cursor inside a gap.
-func (s *Store) ScanChanges(buffer []Change, keys kv.KeyRange, after, through kv.Revision, maxBytes int) (changes []Change, last kv.Revision, err error) {
+func (s *Store) ScanChanges(
+	buffer []Change, keys kv.KeyRange, after, through kv.Revision, maxBytes int,
+) (changes []Change, last kv.Revision, err error) {
 	if err := s.checkCursor(after); err != nil && after < through {
 		return nil, after, err
 	}
@@ -102,32 +106,36 @@ func (s *Store) ScanChanges(buffer []Change, keys kv.KeyRange, after, through kv
 				return cutPage(changes, through, maxBytes)
 			}
 		}
-		last := s.scanLog(keys, s.log.findPositionAfter(after), through, maxBytes, maxScanLength, func(r, previous *record) {
-			buffer = append(buffer, s.newChange(r, previous))
-		})
+		last := s.scanLog(keys, s.log.findPositionAfter(after), through, maxBytes, maxScanLength,
+			func(r, previous *record) {
+				buffer = append(buffer, s.newChange(r, previous))
+			})
 		return buffer, last
 	})
 }
 
 // readHistory calls read, and checks that (after, through] was available throughout.
-func readHistory[T any](s *Store, after, through kv.Revision, read func() ([]T, kv.Revision)) ([]T, kv.Revision, error) {
+func readHistory[T any](
+	s *Store, after, through kv.Revision, read func() ([]T, kv.Revision),
+) ([]T, kv.Revision, error) {
 	if err := checkNotFuture(through, s.GetRevision()); err != nil || after >= through {
 		return nil, after, err
 	}
 	defer s.beginRead().endRead()
-	if after >= s.GetHistoryFloor() {
-		if page, last := read(); after >= s.GetHistoryFloor() {
+	if after >= s.GetHistoryLowerBound() {
+		if page, last := read(); after >= s.GetHistoryLowerBound() {
 			return page, last, nil
 		}
 	}
-	return nil, after, kv.NewCompactedError(after+1, s.SkipGap(s.GetHistoryFloor()+1))
+	return nil, after, kv.NewCompactedError(after+1, s.SkipGap(s.GetHistoryLowerBound()+1))
 }
 
 func (s *Store) newChange(r, previous *record) Change {
 	if r.createRevision == r.modRevision {
 		return Change{record: r}
 	}
-	if previous = s.log.findVersion(previous, r.modRevision-1); !previous.isLive() {
+	previous = s.log.findVersion(previous, r.modRevision-1)
+	if !previous.isLive() {
 		previous = nil
 	}
 	return Change{record: r, previous: previous}
@@ -149,10 +157,14 @@ func (s *Store) isDense(keys kv.KeyRange, after kv.Revision) bool {
 
 // scanLog visits the changes to keys from position on. It stops after revision
 // through, or after the revision that reaches maxBytes or maxEntries, and returns that revision.
-func (s *Store) scanLog(keys kv.KeyRange, position logPosition, through kv.Revision, maxBytes, maxEntries int, visit func(r, previous *record)) kv.Revision {
+func (s *Store) scanLog(
+	keys kv.KeyRange, position logPosition, through kv.Revision, maxBytes, maxEntries int,
+	visit func(r, previous *record),
+) kv.Revision {
 	end := s.log.getEnd()
 	table := s.log.table.Load()
-	for size, entryCount := 0, 1; position >= table.start && position < end; position, entryCount = position+1, entryCount+1 {
+	for size, entryCount := 0, 1; position >= table.start && position < end; position, entryCount = position+1,
+		entryCount+1 {
 		entry := table.getEntry(position)
 		r := entry.record.Load()
 		if r == nil || entry.revision > through {
@@ -178,7 +190,8 @@ func (s *Store) searchIndex(changes []Change, keys kv.KeyRange, after, through k
 		skip: func(subtree *node, _ bool) bool { return !subtree.hasChangedAfter(after) },
 		visit: func(latest *record) bool {
 			remainingKeys--
-			for r := s.log.findVersion(latest, through); r != nil && r.modRevision > after && len(changes) < maxIndexMatches; {
+			for r := s.log.findVersion(latest, through); r != nil && r.modRevision > after &&
+				len(changes) < maxIndexMatches; {
 				previous := s.log.getPrevious(r)
 				changes = append(changes, s.newChange(r, previous))
 				r = previous
@@ -202,7 +215,8 @@ func cutPage(changes []Change, through kv.Revision, maxBytes int) ([]Change, kv.
 			clear(changes[i:])
 			return changes[:i], through
 		}
-		if size += change.record.getSize(); size >= maxBytes {
+		size += change.record.getSize()
+		if size >= maxBytes {
 			through = change.GetRevision()
 		}
 	}

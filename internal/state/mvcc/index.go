@@ -68,12 +68,14 @@ func (x *keyIndex) store(added, previous *record) {
 		depth--
 		parent := x.path[depth]
 		children, separators := parent.node.unpackInner()
-		grown = newInner(slices.Replace(children, parent.index, parent.index+1, left, right), slices.Insert(separators, parent.index, separator))
+		grown = newInner(slices.Replace(children, parent.index, parent.index+1, left, right),
+			slices.Insert(separators, parent.index, separator))
 	}
 	x.replaceNode(depth, grown)
 }
 
-// countLiveKey adds the selected key to each liveCount on the path, or subtracts it, and updates the inner nodes' liveMask.
+// countLiveKey adds the selected key to each liveCount on the path, or subtracts it, and updates the inner nodes'
+// liveMask.
 func (x *keyIndex) countLiveKey(isLive bool) {
 	change := uint32(1)
 	if !isLive {
@@ -107,7 +109,8 @@ func (x *keyIndex) remove() {
 	} else if step.node.width > 1 {
 		children, separators := step.node.unpackInner()
 		dropped := max(0, step.index-1)
-		shrunk = newInner(slices.Delete(children, step.index, step.index+1), slices.Delete(separators, dropped, dropped+1))
+		shrunk = newInner(slices.Delete(children, step.index, step.index+1),
+			slices.Delete(separators, dropped, dropped+1))
 	}
 	x.replaceNode(depth, shrunk)
 }

@@ -9,10 +9,12 @@ const (
 	maxListedCount = 1 << 10
 )
 
-// listLiveRecords returns the live records of subtree at revision, or nil if a scan must descend into it. A write keeps each list for
-// its later ranges, because among old deletes every key costs a leaf of its own. See journal/bug-repeated-scans-refused.md.
+// listLiveRecords returns the live records of subtree at revision, or nil if a scan must descend into it. A write keeps
+// each list for its later ranges, because among old deletes every key costs a leaf of its own. See
+// journal/bugs/bug-repeated-scans-refused.md.
 func (e *execution) listLiveRecords(subtree *node, revision kv.Revision) []*record {
-	// Only an exclusive execution sees no concurrent change, and only a subtree that it has not changed is the same at each revision.
+	// Only an exclusive execution sees no concurrent change, and only a subtree that it has not changed is the same at
+	// each revision.
 	revision = min(revision, e.base)
 	if !e.isExclusive || e.visitCount < minVisitCountForLists {
 		return nil

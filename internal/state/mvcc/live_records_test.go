@@ -17,7 +17,10 @@ func TestRepeatedScansOfAWriteUseItsLists(t *testing.T) {
 	e := execution{write: store.beginWrite()}
 	defer store.writeMutex.Unlock()
 	listKeys := func(scan *execution, keys kv.KeyRange, revision kv.Revision, descending bool) (visited []string) {
-		scan.visitKeys(keys, revision, descending, func(r *record) bool { visited = append(visited, string(r.getKey())); return true })
+		scan.visitKeys(keys, revision, descending, func(r *record) bool {
+			visited = append(visited, string(r.getKey()))
+			return true
+		})
 		return visited
 	}
 	for _, deletedIndex := range []int{stride * 500, stride * 1500, 0} {
@@ -25,7 +28,8 @@ func TestRepeatedScansOfAWriteUseItsLists(t *testing.T) {
 			for _, keys := range []kv.KeyRange{allKeys, {Key: formatWideKey(777), End: formatWideKey(17_777)}} {
 				for _, descending := range []bool{false, true} {
 					read := &execution{write: write{store: store}}
-					requireEqual(t, "the keys of a write's scan", listKeys(&e, keys, revision, descending), listKeys(read, keys, revision, descending))
+					requireEqual(t, "the keys of a write's scan", listKeys(&e, keys, revision, descending),
+						listKeys(read, keys, revision, descending))
 				}
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// Loader builds a Store from an image: the keys at the history floor in key
+// Loader builds a Store from an image: the keys at the history lower bound in key
 // order, then the later revisions in order. After an error it must be discarded.
 // It searches no index: Finish sorts the history by key. See journal/parallel-load.md.
 type Loader struct {
@@ -20,12 +20,12 @@ type Loader struct {
 	gaps []replication.Gap
 }
 
-// NewLoader starts a Store whose history floor is floor, or 1 if that is higher.
+// NewLoader starts a Store whose history lower bound is lowerBound, or 1 if that is higher.
 // gaps are those of its history, in order.
-func NewLoader(floor kv.Revision, gaps ...replication.Gap) *Loader {
+func NewLoader(lowerBound kv.Revision, gaps ...replication.Gap) *Loader {
 	store := New()
-	store.revision.Store(int64(max(1, floor)))
-	store.floor.Store(int64(max(1, floor)))
+	store.revision.Store(int64(max(1, lowerBound)))
+	store.lowerBound.Store(int64(max(1, lowerBound)))
 	return &Loader{RunSteps: runInParallel, store: store, gaps: gaps}
 }
 
@@ -82,7 +82,7 @@ func (l *Loader) Finish() *Store {
 	return l.store
 }
 
-// passGaps adds the gaps that the store's revision has reached. The floor may be inside one.
+// passGaps adds the gaps that the store's revision has reached. The lower bound may be inside one.
 func (l *Loader) passGaps() {
 	for ; len(l.gaps) > 0 && l.gaps[0].From <= l.store.GetRevision(); l.gaps = l.gaps[1:] {
 		if l.gaps[0].To > l.store.GetRevision() {

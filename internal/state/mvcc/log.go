@@ -50,8 +50,8 @@ func (t *chunkTable) getEntry(position logPosition) *logEntry {
 	return &t.chunks[offset/chunkLength][offset%chunkLength]
 }
 
-// eventLog holds the events after the history floor, in order. Readers take no
-// lock; one that Trim overtakes finds nil records and must check the floor.
+// eventLog holds the events after the history lower bound, in order. Readers take no
+// lock; one that Trim overtakes finds nil records and must check the lower bound.
 type eventLog struct {
 	table atomic.Pointer[chunkTable]
 	end   atomic.Int64
@@ -124,7 +124,8 @@ func (l *eventLog) findPositionAfter(revision kv.Revision) logPosition {
 	}
 	// Unless a gap follows, every later revision has at least one event, which bounds the position from above.
 	newerRevisions := max(0, table.getEntry(end-1).revision-revision)
-	if bound := max(table.start, end-logPosition(newerRevisions)); bound < end && table.getEntry(bound).revision > revision {
+	if bound := max(table.start, end-logPosition(newerRevisions)); bound < end &&
+		table.getEntry(bound).revision > revision {
 		end = bound
 	}
 	if end == table.start || table.getEntry(end-1).revision <= revision {
@@ -155,7 +156,8 @@ func (l *eventLog) findLink(latest *record, revision kv.Revision) (version *reco
 	for latest != nil && latest.modRevision > revision {
 		table := l.table.Load()
 		position := latest.position
-		if entry = table.getEntry(position); entry == nil {
+		entry = table.getEntry(position)
+		if entry == nil {
 			return nil, nil
 		}
 		for entry.skipDistance != 0 {

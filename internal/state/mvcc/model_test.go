@@ -37,7 +37,7 @@ func newModel() *model {
 	return &model{snapshots: []snapshot{nil, {}}, events: make([][]kv.Event, 2), gapEnds: map[kv.Revision]kv.Revision{}}
 }
 
-func (m *model) jump(end kv.Revision) {
+func (m *model) bump(end kv.Revision) {
 	for revision := m.getRevision() + 1; revision <= end; revision++ {
 		m.snapshots, m.events = append(m.snapshots, m.snapshots[revision-1]), append(m.events, nil)
 		if revision < end {
@@ -115,7 +115,10 @@ func (w *modelWrite) put(request *kv.PutRequest) (*kv.PutResponse, error) {
 		return nil, &kv.Error{Code: kv.CodeKeyNotFound}
 	}
 	response := &kv.PutResponse{}
-	added := kv.KeyValue{Key: request.Key, Value: request.Value, Lease: request.Lease, CreateRevision: w.base + 1, ModRevision: w.base + 1, Version: 1}
+	added := kv.KeyValue{
+		Key: request.Key, Value: request.Value, Lease: request.Lease, CreateRevision: w.base + 1,
+		ModRevision: w.base + 1, Version: 1,
+	}
 	if previous, exists := w.keys[string(request.Key)]; exists {
 		kept, added.CreateRevision, added.Version = previous, previous.CreateRevision, previous.Version+1
 		if request.ReturnPrevious {
@@ -149,7 +152,10 @@ func (w *modelWrite) failsCompare(compare kv.Compare) bool {
 		kvs = []kv.KeyValue{{}}
 	}
 	number := compare.Number
-	operand := kv.KeyValue{Value: compare.Value, Version: number, CreateRevision: kv.Revision(number), ModRevision: kv.Revision(number), Lease: kv.LeaseID(number)}
+	operand := kv.KeyValue{
+		Value: compare.Value, Version: number, CreateRevision: kv.Revision(number), ModRevision: kv.Revision(number),
+		Lease: kv.LeaseID(number),
+	}
 	return slices.ContainsFunc(kvs, func(keyValue kv.KeyValue) bool {
 		order := compareField(compare.Field, keyValue, operand)
 		return ![]bool{order == 0, order > 0, order < 0, order != 0}[compare.Operator]
@@ -171,7 +177,8 @@ func (w *modelWrite) readRange(request *kv.RangeRequest) (*kv.RangeResponse, err
 		if !request.SkipCount {
 			response.Count++
 		}
-		if request.CountOnly || keyValue.ModRevision < request.MinModRevision || keyValue.CreateRevision < request.MinCreateRevision ||
+		if request.CountOnly || keyValue.ModRevision < request.MinModRevision ||
+			keyValue.CreateRevision < request.MinCreateRevision ||
 			(request.MaxModRevision != 0 && keyValue.ModRevision > request.MaxModRevision) ||
 			(request.MaxCreateRevision != 0 && keyValue.CreateRevision > request.MaxCreateRevision) {
 			continue
@@ -198,7 +205,8 @@ func (m *model) listChanges(keys kv.KeyRange, after, through kv.Revision, withPr
 	var events []kv.Event
 	for revision := after + 1; revision <= through; revision++ {
 		for _, event := range m.events[revision] {
-			if previous, existed := m.snapshots[revision-1][string(event.KV.Key)]; withPrevious && existed && event.KV.CreateRevision != revision {
+			if previous, existed := m.snapshots[revision-1][string(event.KV.Key)]; withPrevious && existed &&
+				event.KV.CreateRevision != revision {
 				event.Previous = &previous
 			}
 			if keys.Contains(event.KV.Key) {
@@ -266,7 +274,10 @@ func (g *generator) makeRead() kv.Op {
 func (g *generator) makeOp(depth int) kv.Op {
 	switch choice := g.IntN(10); {
 	case choice < 5:
-		request := &kv.PutRequest{Key: formatKey(g.makeKeyIndex()), ReturnPrevious: g.isOneIn(2), KeepValue: g.isOneIn(15), KeepLease: g.isOneIn(15)}
+		request := &kv.PutRequest{
+			Key: formatKey(g.makeKeyIndex()), ReturnPrevious: g.isOneIn(2), KeepValue: g.isOneIn(15),
+			KeepLease: g.isOneIn(15),
+		}
 		if !request.KeepValue {
 			request.Value = g.makeValue()
 		}

@@ -211,7 +211,8 @@ func (n *node) split() (left *node, separator []byte, right *node) {
 		separator = right.records[0].Load().getKey()
 	} else {
 		children, separators := n.unpackInner()
-		left, right = newInner(children[:middle], separators[:middle-1]), newInner(children[middle:], separators[middle:])
+		left, right = newInner(children[:middle], separators[:middle-1]),
+			newInner(children[middle:], separators[middle:])
 		separator = separators[middle-1]
 	}
 	return left.summarize(), separator, right.summarize()

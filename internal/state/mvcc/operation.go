@@ -8,7 +8,8 @@ import (
 )
 
 // InferOperation returns an op that turns the keys before events, which are one revision of the history, into
-// those after them. Its size follows that of the write that made them: deletes become ranges, and repeated values are kept.
+// those after them. Its size follows that of the write that made them: deletes become ranges, and repeated values are
+// kept.
 func (s *Store) InferOperation(events []kv.Event) *kv.Op {
 	defer s.beginRead().endRead()
 	revision, txn := events[0].KV.ModRevision, &kv.TxnRequest{}
@@ -16,12 +17,14 @@ func (s *Store) InferOperation(events []kv.Event) *kv.Op {
 		first, count := &events[0].KV, 1
 		if events[0].Type == kv.EventPut {
 			put := &kv.PutRequest{Key: first.Key, Value: first.Value, Lease: first.Lease}
-			if before := s.log.findVersion(s.index.find(first.Key), revision-1); before.isLive() && bytes.Equal(before.getValue(), first.Value) {
+			if before := s.log.findVersion(s.index.find(first.Key), revision-1); before.isLive() &&
+				bytes.Equal(before.getValue(), first.Value) {
 				put.Value, put.KeepValue = nil, true
 			}
 			txn.Then = append(txn.Then, kv.Op{Put: put})
 		} else {
-			for count < len(events) && events[count].Type == kv.EventDelete && bytes.Compare(events[count-1].KV.Key, events[count].KV.Key) < 0 {
+			for count < len(events) && events[count].Type == kv.EventDelete &&
+				bytes.Compare(events[count-1].KV.Key, events[count].KV.Key) < 0 {
 				count++
 			}
 			txn.Then = s.appendDeletes(txn.Then, events[:count], revision)

@@ -11,16 +11,16 @@ import (
 type Page struct {
 	// base has position 0. history is numbered from 1 until AddPage has its position in the log.
 	base, history []*record
-	// skippedRevision, unless 0, is that of an event at or below the floor.
+	// skippedRevision, unless 0, is that of an event at or below the lower bound.
 	skippedRevision kv.Revision
 	slabs           []*slab
 }
 
-// CopyPage checks and copies keys as they were at the floor, and events. It skips the events at or below the floor.
-// Unlike the other methods it is safe for concurrent use.
+// CopyPage checks and copies keys as they were at the lower bound, and events. It skips the events at or below the
+// lower bound. Unlike the other methods it is safe for concurrent use.
 func (l *Loader) CopyPage(base []kv.KeyValue, history []kv.Event) (*Page, error) {
-	floor, page := l.store.GetHistoryFloor(), &Page{}
-	for len(history) > 0 && history[0].KV.ModRevision <= floor {
+	lowerBound, page := l.store.GetHistoryLowerBound(), &Page{}
+	for len(history) > 0 && history[0].KV.ModRevision <= lowerBound {
 		page.skippedRevision, history = max(1, history[0].KV.ModRevision), history[1:]
 	}
 	copier := allocator{maxSlabWords: l.store.allocator.maxSlabWords}
@@ -34,9 +34,9 @@ func (l *Loader) CopyPage(base []kv.KeyValue, history []kv.Event) (*Page, error)
 	page.base, page.history = make([]*record, len(base)), make([]*record, len(history))
 	for index := range base {
 		keyValue := &base[index]
-		if keyValue.ModRevision > floor {
-			return nil, fmt.Errorf("base key %.64q has revision %d, which is after the history floor %d",
-				keyValue.Key, keyValue.ModRevision, floor)
+		if keyValue.ModRevision > lowerBound {
+			return nil, fmt.Errorf("base key %.64q has revision %d, which is after the history lower bound %d",
+				keyValue.Key, keyValue.ModRevision, lowerBound)
 		}
 		if err := checkEvent(kv.EventPut, keyValue); err != nil {
 			return nil, err

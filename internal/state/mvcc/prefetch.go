@@ -72,3 +72,16 @@ func prefetchRecords(records []*record) {
 	}
 	runtime.KeepAlive(sum)
 }
+
+// prefetchEntries loads the headers of the records of the log entries in [start, end).
+func prefetchEntries(table *chunkTable, start, end logPosition) {
+	var sum uint32
+	for position := start; position < end; position++ {
+		entry := table.getEntry(position)
+		sum += entry.record.Load().keyLength
+		if previous := entry.previous.Load(); previous != nil {
+			sum += previous.keyLength
+		}
+	}
+	runtime.KeepAlive(sum)
+}

@@ -38,14 +38,14 @@ func scanAllKeys(t testing.TB, store *Store, at kv.Revision, maxBytes int) []kv.
 	return all
 }
 
-// copyStore rebuilds store from an image at floor, as a seed does.
-func copyStore(t testing.TB, store *Store, floor kv.Revision) *Store {
-	loader := NewLoader(floor, store.GetGaps(0)...)
+// copyStore rebuilds store from an image at lower bound, as a seed does.
+func copyStore(t testing.TB, store *Store, lowerBound kv.Revision) *Store {
+	loader := NewLoader(lowerBound, store.GetGaps(0)...)
 	loader.store.setMaxSlabBytes(testSlabBytes)
-	for kvs := range slices.Chunk(scanAllKeys(t, store, floor, 1000), 50) {
+	for kvs := range slices.Chunk(scanAllKeys(t, store, lowerBound, 1000), 50) {
 		requireError(t, loader.AddBase(kvs), nil)
 	}
-	for cursor := (HistoryCursor{Revision: store.GetHistoryFloor()}); cursor.Revision < store.GetRevision(); {
+	for cursor := (HistoryCursor{Revision: store.GetHistoryLowerBound()}); cursor.Revision < store.GetRevision(); {
 		events, next, err := store.ScanEvents(cursor, store.GetRevision(), 200)
 		requireError(t, err, nil)
 		if cursor.EventCount > 0 {
@@ -89,7 +89,8 @@ func (s *simulation) write() {
 		op := s.makeOp(0)
 		expectedResult, expectedErr := expected.execute(&op)
 		result, executed, err := s.store.Execute(&op, Environment{Compaction: s.compaction, HasLease: hasTestLease})
-		if requireError(s.t, err, expectedErr); err != nil {
+		requireError(s.t, err, expectedErr)
+		if err != nil {
 			return
 		}
 		expectedResult.Revision = expected.getRevision()
@@ -104,18 +105,19 @@ func (s *simulation) write() {
 	s.head = s.model.getRevision()
 }
 
-func (s *simulation) jump() {
+func (s *simulation) bump() {
 	s.head += kv.Revision(s.IntN(30))
-	s.model.jump(s.head)
-	s.store.Jump(s.head, 0)
-	s.replica.Jump(s.head, 0)
+	s.model.bump(s.head)
+	s.store.Bump(s.head, 0)
+	s.replica.Bump(s.head, 0)
 }
 
 func (s *simulation) checkRead(store *Store) {
 	op, head := s.makeRead(), s.pickRevision(s.compaction, s.head)
 	expected, expectedErr := s.model.begin(head, s.compaction).execute(&op)
 	result, err := store.Read(&op, head, s.compaction)
-	if requireError(s.t, err, expectedErr); err == nil {
+	requireError(s.t, err, expectedErr)
+	if err == nil {
 		expected.Revision = head
 		requireEqual(s.t, "read", result, expected)
 	} else if errors.Is(err, kv.ErrCompacted) {
@@ -125,7 +127,7 @@ func (s *simulation) checkRead(store *Store) {
 }
 
 func (s *simulation) checkChanges(store *Store) {
-	keys, start := s.makeRange(1+s.IntN(s.keyCount)), s.pickRevision(store.GetHistoryFloor(), s.head)
+	keys, start := s.makeRange(1+s.IntN(s.keyCount)), s.pickRevision(store.GetHistoryLowerBound(), s.head)
 	through, maxBytes := s.pickRevision(start, s.head), 1+s.IntN(3000)
 	for after := start; after < through; {
 		changes, last, err := store.ScanChanges(nil, keys, after, through, maxBytes)
@@ -146,8 +148,8 @@ func (s *simulation) checkChanges(store *Store) {
 }
 
 func (s *simulation) checkState(store *Store) {
-	floor := store.GetHistoryFloor()
-	at := s.pickRevision(floor, s.head)
+	lowerBound := store.GetHistoryLowerBound()
+	at := s.pickRevision(lowerBound, s.head)
 	requireEqual(s.t, "keys", scanAllKeys(s.t, store, at, 1+s.IntN(2000)), s.model.snapshots[at].list(allKeys))
 	getSize := func(keyValue kv.KeyValue) int64 { return int64(48 + len(keyValue.Key) + len(keyValue.Value)) }
 	var stats Stats
@@ -158,10 +160,10 @@ func (s *simulation) checkState(store *Store) {
 		digest += HashKeyValue(&keyValue)
 	}
 	stats.HistoryBytes = -stats.LiveBytes
-	for _, keyValue := range s.model.snapshots[floor] {
+	for _, keyValue := range s.model.snapshots[lowerBound] {
 		stats.HistoryBytes += getSize(keyValue)
 	}
-	for _, event := range s.model.listChanges(allKeys, floor, s.head, false) {
+	for _, event := range s.model.listChanges(allKeys, lowerBound, s.head, false) {
 		stats.HistoryBytes += getSize(event.KV)
 	}
 	requireEqual(s.t, "revision", store.GetRevision(), s.head)
@@ -173,7 +175,9 @@ func TestStoreMatchesModel(t *testing.T) {
 	for seed := range uint64(9) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			s := &simulation{t: t, model: newModel(), store: newSmallSlabStore(), replica: newSmallSlabStore(), compaction: 1}
+			s := &simulation{
+				t: t, model: newModel(), store: newSmallSlabStore(), replica: newSmallSlabStore(), compaction: 1,
+			}
 			s.generator = generator{Rand: rand.New(rand.NewPCG(seed, 0)), keyCount: []int{4, 40, 400}[seed%3], head: 1}
 			for range 900 {
 				s.write()
@@ -186,14 +190,15 @@ func TestStoreMatchesModel(t *testing.T) {
 					store.Trim(s.pickRevision(0, s.compaction-1))
 					checkSlabs(t, store)
 				case 4:
-					s.replica = copyStore(t, s.store, s.pickRevision(s.store.GetHistoryFloor(), max(1, s.compaction-1)))
+					s.replica = copyStore(t, s.store,
+						s.pickRevision(s.store.GetHistoryLowerBound(), max(1, s.compaction-1)))
 				case 5, 6, 7, 8:
 					s.checkState(store)
 				case 9, 10, 11, 12, 13, 14:
 					s.checkChanges(store)
 				case 15, 16, 17:
 					for seed%2 == 1 && !s.isOneIn(3) {
-						s.jump()
+						s.bump()
 					}
 				}
 			}
@@ -232,7 +237,8 @@ func TestIndexGrowsAndShrinks(t *testing.T) {
 			}
 		}
 		scan := execution{write: write{store: store}}
-		requireEqual(t, "count", scan.countKeys(kv.KeyRange{Key: formatKey(low), End: formatKey(high)}, store.GetRevision()).live, expectedCount)
+		requireEqual(t, "count", scan.countKeys(kv.KeyRange{Key: formatKey(low), End: formatKey(high)},
+			store.GetRevision()).live, expectedCount)
 		indexedCount := 0
 		store.index.traverse(allKeys, &traversal{
 			skip:  func(*node, bool) bool { return false },

@@ -66,7 +66,8 @@ func (s *rangeSet) addRange(keys kv.KeyRange) {
 		if !precedesEnd(otherStart, end) {
 			return false
 		}
-		if merged = append(merged, otherStart); end != "" && precedesEnd(end, otherEnd) {
+		merged = append(merged, otherStart)
+		if end != "" && precedesEnd(end, otherEnd) {
 			end = otherEnd
 		}
 		return true

@@ -16,7 +16,9 @@ func (s *Store) Read(op *kv.Op, head, compaction kv.Revision) (kv.OpResult, erro
 // ReadWithin is Read, but returns kv.CodeReplyTooLarge instead of building a
 // result whose GetSize exceeds maxReplyBytes. 0 is no limit. onProgress, unless nil, is called
 // after every StepsPerProgress keys or so. It may block, and its error ends the read.
-func (s *Store) ReadWithin(op *kv.Op, head, compaction kv.Revision, maxReplyBytes int, onProgress func() error) (kv.OpResult, error) {
+func (s *Store) ReadWithin(
+	op *kv.Op, head, compaction kv.Revision, maxReplyBytes int, onProgress func() error,
+) (kv.OpResult, error) {
 	if !op.IsReadOnly() {
 		return kv.OpResult{}, kv.NewError(kv.CodeInvalidRequest, "op is not read-only")
 	}
@@ -24,17 +26,22 @@ func (s *Store) ReadWithin(op *kv.Op, head, compaction kv.Revision, maxReplyByte
 		return kv.OpResult{}, err
 	}
 	defer s.beginRead().endRead()
-	e := execution{write: write{store: s, base: head, onProgress: onProgress}, environment: Environment{Compaction: compaction, MaxReplyBytes: maxReplyBytes}, oldestRead: head, isRead: true}
+	e := acquireExecution(write{store: s, base: head, onProgress: onProgress},
+		Environment{Compaction: compaction, MaxReplyBytes: maxReplyBytes})
+	defer e.release()
+	e.oldestRead, e.isRead = head, true
 	err := e.prepare(op)
 	var result kv.OpResult
 	if err == nil {
 		result = e.run(op)
 	}
-	if err = cmp.Or(e.interruption, s.checkFloor(e.oldestRead), err); err != nil {
+	if err = cmp.Or(e.interruption, s.checkLowerBound(e.oldestRead), err); err != nil {
 		return kv.OpResult{}, err
 	}
 	if e.isReplyTooLarge() {
-		return kv.OpResult{}, kv.NewError(kv.CodeReplyTooLarge, "the reply would exceed the limit of %d bytes; read the range in pages, with a limit", maxReplyBytes)
+		return kv.OpResult{},
+			kv.NewError(kv.CodeReplyTooLarge,
+				"the reply would exceed the limit of %d bytes; read the range in pages, with a limit", maxReplyBytes)
 	}
 	result.Revision = head
 	return result, nil
@@ -48,7 +55,7 @@ func (s *Store) ScanKeys(at kv.Revision, from []byte, maxBytes int) (kvs []kv.Ke
 	}
 	if at == 1 && !s.hasBase {
 		// The scan would visit every key, and find that each is newer.
-		return nil, nil, s.checkFloor(at)
+		return nil, nil, s.checkLowerBound(at)
 	}
 	defer s.beginRead().endRead()
 	var page []*record
@@ -63,7 +70,7 @@ func (s *Store) ScanKeys(at kv.Revision, from []byte, maxBytes int) (kvs []kv.Ke
 		size += r.getSize()
 		return true
 	})
-	if err := s.checkFloor(at); err != nil {
+	if err := s.checkLowerBound(at); err != nil {
 		return nil, nil, err
 	}
 	return convertRecords(page), next, nil
@@ -84,10 +91,11 @@ func (e *execution) readRange(request *kv.RangeRequest, revision kv.Revision) *k
 	if e.isRead && e.environment.MaxReplyBytes > 0 {
 		selected.remainingBytes = e.environment.MaxReplyBytes - e.replyBytes
 	}
-	visitedAll := !request.CountOnly && e.visitKeys(request.Keys, revision, selected.isReversed(), func(r *record) bool {
-		response.Count++
-		return selected.addRecord(r)
-	})
+	visitedAll := !request.CountOnly &&
+		e.visitKeys(request.Keys, revision, selected.isReversed(), func(r *record) bool {
+			response.Count++
+			return selected.addRecord(r)
+		})
 	if selected.remainingBytes < 0 {
 		e.replyBytes = e.environment.MaxReplyBytes - selected.remainingBytes
 		return nil

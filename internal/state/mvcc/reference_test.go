@@ -37,7 +37,8 @@ func parseCallGraph(t *testing.T) *callGraph {
 		bodies: map[*types.Func]*ast.BlockStmt{},
 		info:   types.Info{Defs: map[*ast.Ident]types.Object{}, Uses: map[*ast.Ident]types.Object{}},
 	}
-	_, err = (&types.Config{Importer: importer.ForCompiler(fileSet, "source", nil)}).Check("mvcc", fileSet, files, &g.info)
+	_, err = (&types.Config{Importer: importer.ForCompiler(fileSet, "source", nil)}).Check("mvcc", fileSet, files,
+		&g.info)
 	requireError(t, err, nil)
 	for _, file := range files {
 		for _, declaration := range file.Decls {
@@ -73,7 +74,8 @@ func (g *callGraph) findSlotLoad(function *types.Func, guards []string, visited 
 		case *ast.CallExpr:
 			// A function literal that is passed to a function with a guard runs under that guard.
 			name, _ := n.Fun.(*ast.Ident)
-			if callee, ok := g.info.Uses[name].(*types.Func); ok && g.bodies[callee] != nil && findGuard(g.bodies[callee], guards) >= 0 {
+			if callee, ok := g.info.Uses[name].(*types.Func); ok && g.bodies[callee] != nil &&
+				findGuard(g.bodies[callee], guards) >= 0 {
 				ast.Inspect(name, inspect)
 				for _, argument := range n.Args {
 					if _, isLiteral := argument.(*ast.FuncLit); !isLiteral {
@@ -105,7 +107,8 @@ func (g *callGraph) findSlotLoad(function *types.Func, guards []string, visited 
 func (g *callGraph) listUnguardedLoads(guards []string) (chains [][]string) {
 	for function := range g.bodies {
 		if receiver := function.Signature().Recv(); receiver != nil {
-			if _, typeName, _ := strings.Cut(receiver.Type().String(), "."); typeName == "Loader" || !token.IsExported(typeName) {
+			if _, typeName, _ := strings.Cut(receiver.Type().String(), "."); typeName == "Loader" ||
+				!token.IsExported(typeName) {
 				continue
 			}
 		}
@@ -116,7 +119,8 @@ func (g *callGraph) listUnguardedLoads(guards []string) (chains [][]string) {
 	return chains
 }
 
-// A missing guard corrupts memory only if a whole collection fits between two instructions, so this test reads the source.
+// A missing guard corrupts memory only if a whole collection fits between two instructions, so this test reads the
+// source.
 func TestEverySlotLoadIsGuarded(t *testing.T) {
 	graph := parseCallGraph(t)
 	for _, chain := range graph.listUnguardedLoads(slotGuards) {
@@ -128,5 +132,8 @@ func TestEverySlotLoadIsGuarded(t *testing.T) {
 		lockFreeReads = append(lockFreeReads, chain[0])
 	}
 	slices.Sort(lockFreeReads)
-	requireEqual(t, "methods that depend on beginRead", lockFreeReads, []string{"InferOperation", "ListVersions", "Prefetch", "Read", "ReadWithin", "ScanChanges", "ScanEvents", "ScanHistory", "ScanKeys"})
+	requireEqual(t, "methods that depend on beginRead", lockFreeReads, []string{
+		"InferOperation", "ListVersions", "Prefetch", "Read", "ReadWithin", "ScanChanges", "ScanEvents", "ScanHistory",
+		"ScanKeys",
+	})
 }

@@ -7,11 +7,13 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// The rules of feature version 2 accept each of these writes, so a stored log can hold one, and its replay must not refuse it.
-// Each takes a second or two, and many minutes if its ranges repeat each other's work.
+// The rules of feature version 2 accept each of these writes, so a stored log can hold one, and its replay must not
+// refuse it. Each takes a second or two, and many minutes if its ranges repeat each other's work.
 func TestAcceptedWriteDoesNotRepeatUnchargedWork(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	const earlierMaxScanCount = 10_000_000 // the limit before feature version 4
 	const rangeCount, keyCount = 50_000, 200_000
 	for name, prepare := range map[string]func(t *testing.T, store *Store) []kv.Op{
@@ -30,7 +32,8 @@ func TestAcceptedWriteDoesNotRepeatUnchargedWork(t *testing.T) {
 		},
 		"keys that the write deleted": func(t *testing.T, store *Store) []kv.Op {
 			fillStore(t, store, keyCount, 0)
-			return append([]kv.Op{{Delete: &kv.DeleteRequest{Keys: allKeys}}}, repeatRange(rangeCount, kv.RangeRequest{Limit: 1})...)
+			return append([]kv.Op{{Delete: &kv.DeleteRequest{Keys: allKeys}}},
+				repeatRange(rangeCount, kv.RangeRequest{Limit: 1})...)
 		},
 		"keys that the write put": func(*testing.T, *Store) (ops []kv.Op) {
 			for index := range rangeCount {
@@ -43,7 +46,8 @@ func TestAcceptedWriteDoesNotRepeatUnchargedWork(t *testing.T) {
 			store, result := New(), make(chan error, 1)
 			op := kv.Op{Txn: &kv.TxnRequest{Then: append(prepare(t, store), makePut([]byte("marker"), ""))}}
 			go func() {
-				_, _, err := store.Execute(&op, Environment{MaxReplyBytes: kv.MaxWriteReplyBytes, MaxScanCount: earlierMaxScanCount})
+				_, _, err := store.Execute(&op,
+					Environment{MaxReplyBytes: kv.MaxWriteReplyBytes, MaxScanCount: earlierMaxScanCount})
 				result <- err
 			}()
 			select {

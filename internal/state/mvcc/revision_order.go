@@ -20,12 +20,13 @@ type Version struct {
 // GetEvent returns the put that made the version.
 func (v Version) GetEvent() kv.Event { return v.record.getEvent() }
 
-// ListVersions returns the keys at revision at, in the order of their ModRevision. It returns an error of pause, which it calls often.
+// ListVersions returns the keys at revision at, in the order of their ModRevision. It returns an error of pause, which
+// it calls often.
 func (s *Store) ListVersions(at kv.Revision, pause func() error) ([]Version, error) {
 	versions := make([]Version, 0, s.keyCount.Load())
 	for from, hasMore := []byte(nil), true; hasMore; hasMore = from != nil {
 		versions, from = s.appendVersions(versions, at, from)
-		if err := cmp.Or(s.checkFloor(at), pause()); err != nil {
+		if err := cmp.Or(s.checkLowerBound(at), pause()); err != nil {
 			return nil, err
 		}
 	}

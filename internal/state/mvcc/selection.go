@@ -26,7 +26,8 @@ type selection struct {
 // isReversed reports whether addRecord expects the records in descending key order.
 func (s *selection) isReversed() bool { return s.request.SortBy == kv.FieldKey && s.request.Descending }
 
-// addRecord takes the next record of the range. It returns false once the reply is complete or remainingBytes is negative.
+// addRecord takes the next record of the range. It returns false once the reply is complete or remainingBytes is
+// negative.
 func (s *selection) addRecord(r *record) bool {
 	if !passesFilters(r, s.request) {
 		return true
@@ -44,7 +45,8 @@ func (s *selection) addRecord(r *record) bool {
 		s.records = append(s.records, r)
 		s.remainingBytes -= kv.KeyValueOverheadBytes
 	case s.cutoff == nil || s.compareRecords(r, s.cutoff) < 0:
-		if s.records = append(s.records, r); limit == 1 || int64(len(s.records))-limit >= max(limit, minSortBatch) {
+		s.records = append(s.records, r)
+		if limit == 1 || int64(len(s.records))-limit >= max(limit, minSortBatch) {
 			s.cutoff = s.listRecords()[limit-1]
 		}
 	}
@@ -65,7 +67,8 @@ func (s *selection) listRecords() []*record {
 }
 
 func (s *selection) compareRecords(a, b *record) int {
-	if s.execution.countStep(0); s.execution.interruption != nil {
+	s.execution.countStep(0)
+	if s.execution.interruption != nil {
 		return 0
 	}
 	if s.request.Descending {
@@ -80,7 +83,8 @@ func (s *selection) compareRecords(a, b *record) int {
 // compareValues records a write's comparisons of long common prefixes, because each of its ranges may repeat them.
 func (e *execution) compareValues(a, b *record) int {
 	const minPrefixBytes, maxOrderCount = 4 << 10, 1 << 20
-	if !e.isExclusive || min(a.valueLength, b.valueLength) < minPrefixBytes || !bytes.Equal(a.getValue()[:bytesPerStep], b.getValue()[:bytesPerStep]) {
+	if !e.isExclusive || min(a.valueLength, b.valueLength) < minPrefixBytes ||
+		!bytes.Equal(a.getValue()[:bytesPerStep], b.getValue()[:bytesPerStep]) {
 		e.countStep(int(min(a.valueLength, b.valueLength)))
 		return bytes.Compare(a.getValue(), b.getValue())
 	}

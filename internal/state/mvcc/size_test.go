@@ -9,7 +9,7 @@ import (
 )
 
 // The size must be the same on a store that never trims, one that has, and one loaded from an image.
-func TestSizeDoesNotDependOnHistoryFloor(t *testing.T) {
+func TestSizeDoesNotDependOnHistoryLowerBound(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	untrimmed, trimmed, compaction := New(), New(), kv.Revision(0)
 	for range 30 {
@@ -26,16 +26,18 @@ func TestSizeDoesNotDependOnHistoryFloor(t *testing.T) {
 			trimmed.Apply(events)
 		}
 		trimmed.Trim(compaction)
-		floor := max(1, compaction-1)
-		base, _, baseErr := untrimmed.ScanKeys(floor, nil, math.MaxInt)
-		history, _, historyErr := untrimmed.ScanHistory(floor, untrimmed.GetRevision(), math.MaxInt)
-		loader := NewLoader(floor)
+		lowerBound := max(1, compaction-1)
+		base, _, baseErr := untrimmed.ScanKeys(lowerBound, nil, math.MaxInt)
+		history, _, historyErr := untrimmed.ScanHistory(lowerBound, untrimmed.GetRevision(), math.MaxInt)
+		loader := NewLoader(lowerBound)
 		if baseErr != nil || historyErr != nil || loader.AddBase(base) != nil || loader.AddHistory(history) != nil {
-			t.Fatalf("cannot load an image at revision %d: %v, %v", floor, baseErr, historyErr)
+			t.Fatalf("cannot load an image at revision %d: %v, %v", lowerBound, baseErr, historyErr)
 		}
 		stats := trimmed.GetStats()
 		expected := stats.LiveBytes + stats.HistoryBytes
-		for name, store := range map[string]*Store{"untrimmed": untrimmed, "trimmed": trimmed, "loaded": loader.Finish()} {
+		for name, store := range map[string]*Store{
+			"untrimmed": untrimmed, "trimmed": trimmed, "loaded": loader.Finish(),
+		} {
 			if !store.HasReachedSize(expected, compaction) || store.HasReachedSize(expected+1, compaction) {
 				t.Fatalf("the %s store's size after revision %d is not %d", name, compaction, expected)
 			}

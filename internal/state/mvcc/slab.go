@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/big"
 	"slices"
-	"sort"
 	"unsafe"
 
 	"github.com/zorvanne/cutover/kv"
@@ -87,7 +86,8 @@ func (a *allocator) allocate(byteCount int, position logPosition) *record {
 
 // expectRecord announces a record that newRecord will copy.
 func (a *allocator) expectRecord(source *kv.KeyValue) {
-	if wordCount := countWords(headerSize + len(source.Key) + len(source.Value)); wordCount <= a.maxSlabWords/minRecordsPerSlab {
+	if wordCount := countWords(headerSize + len(source.Key) + len(source.Value)); wordCount <= a.maxSlabWords/
+		minRecordsPerSlab {
 		a.expectedWords += wordCount
 	}
 }
@@ -109,6 +109,8 @@ func (a *allocator) takeUnregistered() []*slab {
 type slabTable struct {
 	// slabs is ordered by address. The collector does not move heap objects.
 	slabs []*slab
+	// addresses holds the address of each, so that a search visits no slab.
+	addresses []uintptr
 }
 
 func compareAddresses(a, b *slab) int { return cmp.Compare(a.getAddress(), b.getAddress()) }
@@ -116,12 +118,17 @@ func compareAddresses(a, b *slab) int { return cmp.Compare(a.getAddress(), b.get
 func (t *slabTable) register(slabs []*slab) {
 	t.slabs = append(t.slabs, slabs...)
 	slices.SortFunc(t.slabs, compareAddresses)
+	t.addresses = t.addresses[:0]
+	for _, s := range t.slabs {
+		t.addresses = append(t.addresses, s.getAddress())
+	}
 }
 
 // markDead accounts for r, to which no slot refers any more.
 func (t *slabTable) markDead(r *record) {
 	address := uintptr(unsafe.Pointer(r))
-	s := t.slabs[sort.Search(len(t.slabs), func(i int) bool { return t.slabs[i].getAddress() > address })-1]
+	following, _ := slices.BinarySearch(t.addresses, address+1)
+	s := t.slabs[following-1]
 	s.deadWords += countWords(r.getSize())
 	s.deadBits.SetBit(&s.deadBits, int(address-s.getAddress())/headerSize, 1)
 }
@@ -147,7 +154,8 @@ func (t *slabTable) removeSparse(end logPosition, open ...*slab) []*slab {
 	}
 	slices.SortFunc(candidates, func(a, b *slab) int { return cmp.Compare(b.getDeadShare(), a.getDeadShare()) })
 	count := 0
-	for ; count < len(candidates) && (candidates[count].getDeadShare() == 1 || deadWords*retainedBytesPerDeadByte > retainedWords); count++ {
+	for ; count < len(candidates) &&
+		(candidates[count].getDeadShare() == 1 || deadWords*retainedBytesPerDeadByte > retainedWords); count++ {
 		deadWords -= candidates[count].deadWords
 	}
 	t.slabs = nil

@@ -43,7 +43,8 @@ func checkSlabs(t *testing.T, store *Store) {
 		referenced[entry.record.Load()], referenced[entry.previous.Load()] = true, true
 	}
 	delete(referenced, nil)
-	for _, owned := range slices.Concat(store.slabs.slabs, store.allocator.unregistered, store.relocationAllocator.unregistered) {
+	for _, owned := range slices.Concat(store.slabs.slabs, store.allocator.unregistered,
+		store.relocationAllocator.unregistered) {
 		referencedWords := 0
 		owned.visitRetained(func(r *record) {
 			if !referenced[r] {
@@ -158,15 +159,17 @@ func (h *relocationHistory) checkRead(t *testing.T, store *Store, at kv.Revision
 	result, readErr := store.Read(&kv.Op{Range: &kv.RangeRequest{Keys: allKeys}}, at, 0)
 	changes, _, changesErr := store.ScanChanges(nil, kv.KeyRange{Key: formatKey(h.keyIndexes[at])}, at-1, at, 1)
 	if err := errors.Join(scanErr, readErr, changesErr); err != nil {
-		if !errors.Is(err, kv.ErrCompacted) || store.GetHistoryFloor() < at {
-			t.Errorf("revision %d with floor %d: %v", at, store.GetHistoryFloor(), err)
+		if !errors.Is(err, kv.ErrCompacted) || store.GetHistoryLowerBound() < at {
+			t.Errorf("revision %d with lower bound %d: %v", at, store.GetHistoryLowerBound(), err)
 		}
 		return true
 	}
 	runtime.GC()
 	for revision, kvs := range map[kv.Revision][]kv.KeyValue{at - 1: previous, at: result.Range.KVs} {
 		expected := h.listKeys(revision)
-		if len(kvs) != len(expected) || slices.ContainsFunc(kvs, func(pair kv.KeyValue) bool { return expected[string(pair.Key)] != HashKeyValue(&pair) }) {
+		if len(kvs) != len(expected) || slices.ContainsFunc(kvs, func(pair kv.KeyValue) bool {
+			return expected[string(pair.Key)] != HashKeyValue(&pair)
+		}) {
 			t.Errorf("the %d keys at revision %d differ from the %d expected keys", len(kvs), revision, len(expected))
 		}
 	}
@@ -175,7 +178,8 @@ func (h *relocationHistory) checkRead(t *testing.T, store *Store, at kv.Revision
 	if event.Previous != nil {
 		previousHash = HashKeyValue(event.Previous)
 	}
-	if HashKeyValue(&event.KV) != HashKeyValue(&expected.KV) || previousHash != h.listKeys(at - 1)[string(event.KV.Key)] {
+	if HashKeyValue(&event.KV) != HashKeyValue(&expected.KV) ||
+		previousHash != h.listKeys(at - 1)[string(event.KV.Key)] {
 		t.Errorf("revision %d: got event %+v with previous %+v", at, event, event.Previous)
 	}
 	return false
@@ -198,12 +202,12 @@ func TestRelocationUnderConcurrentReads(t *testing.T) {
 	var readCount atomic.Int64
 	for round := 0; round < roundCount && !t.Failed(); round++ {
 		var group sync.WaitGroup
-		floor := store.GetRevision() - retainedRevisions
+		lowerBound := store.GetRevision() - retainedRevisions
 		group.Go(func() { write(writesPerRound) })
-		group.Go(func() { store.Trim(floor) })
+		group.Go(func() { store.Trim(lowerBound) })
 		group.Go(runtime.GC)
 		// Trim may overtake the first reader. The second reads the oldest versions that it must keep.
-		for _, at := range []kv.Revision{floor - 50, floor + 1, floor + retainedRevisions} {
+		for _, at := range []kv.Revision{lowerBound - 50, lowerBound + 1, lowerBound + retainedRevisions} {
 			group.Go(func() {
 				if !history.checkRead(t, store, at) {
 					readCount.Add(1)
@@ -213,6 +217,6 @@ func TestRelocationUnderConcurrentReads(t *testing.T) {
 		group.Wait()
 		checkSlabs(t, store)
 	}
-	requireEqual(t, "every read at or after the floor succeeded", readCount.Load() >= 2*roundCount, true)
+	requireEqual(t, "every read at or after the lower bound succeeded", readCount.Load() >= 2*roundCount, true)
 	requireEqual(t, "Trim relocated records", store.relocationAllocator.current != nil, true)
 }

@@ -15,7 +15,8 @@ func (s *Store) SplitKeys(partCount int) [][]byte {
 		for _, parent := range level {
 			children = append(children, subtree{parent.node.getChild(0), parent.lowerBound})
 			for index := 1; index < parent.node.width; index++ {
-				children = append(children, subtree{parent.node.getChild(index), parent.node.branches.getSeparator(index - 1)})
+				children = append(children,
+					subtree{parent.node.getChild(index), parent.node.branches.getSeparator(index - 1)})
 			}
 		}
 		level = children
@@ -24,7 +25,8 @@ func (s *Store) SplitKeys(partCount int) [][]byte {
 	partCount = min(partCount, len(level))
 	for part := 1; part < partCount; part++ {
 		// A concurrent removal widens a neighbour's range, so nodes that were read at different times may overlap.
-		if bound := level[part*len(level)/partCount].lowerBound; len(bounds) == 0 || bytes.Compare(bounds[len(bounds)-1], bound) < 0 {
+		if bound := level[part*len(level)/partCount].lowerBound; len(bounds) == 0 ||
+			bytes.Compare(bounds[len(bounds)-1], bound) < 0 {
 			bounds = append(bounds, bound)
 		}
 	}

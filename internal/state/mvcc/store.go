@@ -1,6 +1,6 @@
 // Package mvcc is the in-memory multi-version key-value store, with etcd's semantics.
 //
-// A Store has one writer, which calls Execute, Apply, DeleteLeaseKeys and Jump. Any
+// A Store has one writer, which calls Execute, Apply, DeleteLeaseKeys and Bump. Any
 // goroutine may call the other methods. Reads and scans take no lock: they
 // work at a fixed revision and then check that Trim has not passed it.
 // Input is always copied; results alias immutable records and must not be modified.
@@ -23,25 +23,25 @@ type Stats struct {
 	KeyCount  int64
 	LiveBytes int64
 	// HistoryBytes counts the replaced versions and the deletes that are still held.
-	// It depends on the history floor, so it differs between replicas.
+	// It depends on the history lower bound, so it differs between replicas.
 	HistoryBytes int64
 }
 
-// Store holds the current keys and their history back to the history floor.
+// Store holds the current keys and their history back to the history lower bound.
 type Store struct {
 	index keyIndex
 	log   eventLog
 	// generation changes under writeMutex.
 	generation atomic.Pointer[generation]
-	// gaps holds the gaps that end after the history floor, in order. It is replaced under writeMutex.
+	// gaps holds the gaps that end after the history lower bound, in order. It is replaced under writeMutex.
 	gaps atomic.Pointer[[]replication.Gap]
-	// announcedGap is that of AnnounceGap until the next jump, or nil.
+	// announcedGap is that of AnnounceGap until the next revision bump, or nil.
 	announcedGap atomic.Pointer[replication.Gap]
-	// hasBase is true if a Loader added keys at its floor. Otherwise revision 1 has no keys.
+	// hasBase is true if a Loader added keys at its lower bound. Otherwise revision 1 has no keys.
 	hasBase bool
 
 	revision     atomic.Int64
-	floor        atomic.Int64
+	lowerBound   atomic.Int64
 	digest       atomic.Uint64
 	keyCount     atomic.Int64
 	liveBytes    atomic.Int64
@@ -51,7 +51,7 @@ type Store struct {
 
 	// writerWaiting makes Trim yield writeMutex, which would otherwise favor it for up to 1 ms.
 	writerWaiting atomic.Bool
-	// writeMutex serializes changes to the index, the log and the floor, and guards the fields below it.
+	// writeMutex serializes changes to the index, the log and the lower bound, and guards the fields below it.
 	writeMutex sync.Mutex
 	leaseKeys  *btree.BTreeG[leaseKey]
 	pinCounts  map[kv.Revision]int
@@ -96,7 +96,7 @@ func New() *Store {
 	s.generation.Store(&generation{store: s})
 	s.setMaxSlabBytes(defaultMaxSlabBytes)
 	s.revision.Store(1)
-	s.floor.Store(1)
+	s.lowerBound.Store(1)
 	return s
 }
 
@@ -108,8 +108,8 @@ func (s *Store) setMaxSlabBytes(byteCount int) {
 // GetRevision returns the last complete revision.
 func (s *Store) GetRevision() kv.Revision { return kv.Revision(s.revision.Load()) }
 
-// GetHistoryFloor returns the oldest readable revision. The events after it are available.
-func (s *Store) GetHistoryFloor() kv.Revision { return kv.Revision(s.floor.Load()) }
+// GetHistoryLowerBound returns the oldest readable revision. The events after it are available.
+func (s *Store) GetHistoryLowerBound() kv.Revision { return kv.Revision(s.lowerBound.Load()) }
 
 // GetStats returns the store's size. During a write it may include part of that write.
 func (s *Store) GetStats() Stats {
@@ -117,7 +117,7 @@ func (s *Store) GetStats() Stats {
 }
 
 // GetSize returns the size of the current keys and the history after compaction, which must not be below the
-// history floor, unless that is 1. Unlike Stats, it is then the same on every replica, however far that has
+// history lower bound, unless that is 1. Unlike Stats, it is then the same on every replica, however far that has
 // trimmed. It must not run during a write.
 func (s *Store) GetSize(compaction kv.Revision) int64 {
 	size := s.liveBytes.Load()
@@ -135,7 +135,8 @@ func (s *Store) HasReachedSize(limitBytes int64, compaction kv.Revision) bool {
 // GetPutBytes returns a counter that each put raises by the size of its version. Only the writer may call it.
 func (s *Store) GetPutBytes() int64 { return s.putBytes }
 
-// GetBulkProgress returns a counter that rises while writes examine, sort, delete or copy many stored keys, and at no other time.
+// GetBulkProgress returns a counter that rises while writes examine, sort, delete or copy many stored keys, and at no
+// other time.
 func (s *Store) GetBulkProgress() uint64 { return s.bulkProgress.Load() }
 
 // GetDigest returns the sum of HashKeyValue over the current keys.
@@ -271,7 +272,8 @@ func (w *write) countStep(byteCount int) {
 	if w.isExclusive {
 		stepCount = &w.store.writeStepCount
 	}
-	if *stepCount += 1 + byteCount/bytesPerStep; *stepCount < StepsPerProgress {
+	*stepCount += 1 + byteCount/bytesPerStep
+	if *stepCount < StepsPerProgress {
 		return
 	}
 	*stepCount = 0
@@ -316,7 +318,8 @@ func (w *write) addVersion(keyValue kv.KeyValue, previous *record) {
 	}
 	s.historyBytes.Add(getHistorySize(added, previous))
 	event := added.getEvent()
-	if w.eventBytes += GetEventSize(&event); w.maxEventBytes == 0 || w.eventBytes <= w.maxEventBytes {
+	w.eventBytes += GetEventSize(&event)
+	if w.maxEventBytes == 0 || w.eventBytes <= w.maxEventBytes {
 		w.events = append(w.events, event)
 	} else {
 		w.events = nil

@@ -34,7 +34,8 @@ func deleteKeys(t testing.TB, store *Store, keys kv.KeyRange) {
 
 func TestTxnResultRevisions(t *testing.T) {
 	store, read := New(), kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey("a")}}
-	result, _ := executeOp(t, store, kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{read, makePut([]byte("a"), "1"), read, {Txn: &kv.TxnRequest{}}}}})
+	result, _ := executeOp(t, store,
+		kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{read, makePut([]byte("a"), "1"), read, {Txn: &kv.TxnRequest{}}}}})
 	revisions := []kv.Revision{result.Revision}
 	for _, child := range result.Txn.Results {
 		revisions = append(revisions, child.Revision)
@@ -54,7 +55,9 @@ func TestInputIsCopied(t *testing.T) {
 
 func TestHashCoversEveryField(t *testing.T) {
 	hashes := map[uint64]bool{}
-	variants := []kv.KeyValue{{}, {Key: []byte("a")}, {Value: []byte("a")}, {CreateRevision: 1}, {ModRevision: 1}, {Version: 1}, {Lease: 1}}
+	variants := []kv.KeyValue{
+		{}, {Key: []byte("a")}, {Value: []byte("a")}, {CreateRevision: 1}, {ModRevision: 1}, {Version: 1}, {Lease: 1},
+	}
 	for _, keyValue := range variants {
 		hashes[HashKeyValue(&keyValue)] = true
 	}
@@ -73,10 +76,10 @@ func TestPinLimitsTrim(t *testing.T) {
 	releaseFirst()
 	releaseFirst()
 	store.Trim(8)
-	requireEqual(t, "floor with one pin left", store.GetHistoryFloor(), 4)
+	requireEqual(t, "lower bound with one pin left", store.GetHistoryLowerBound(), 4)
 	releaseSecond()
 	store.Trim(100)
-	requireEqual(t, "floor without pins", store.GetHistoryFloor(), 11)
+	requireEqual(t, "lower bound without pins", store.GetHistoryLowerBound(), 11)
 
 	_, err = store.Pin(10)
 	requireError(t, err, kv.ErrCompacted)
@@ -105,10 +108,10 @@ func TestLongVersionChain(t *testing.T) {
 			store.Trim(2500)
 		}
 	}
-	for at := store.GetHistoryFloor(); at <= store.GetRevision(); at++ {
+	for at := store.GetHistoryLowerBound(); at <= store.GetRevision(); at++ {
 		requireEqual(t, "value", string(scanAllKeys(t, store, at, 1)[0].Value), strconv.Itoa(int(at)))
 	}
-	for after := store.GetHistoryFloor(); after < store.GetRevision(); {
+	for after := store.GetHistoryLowerBound(); after < store.GetRevision(); {
 		changes, last, err := store.ScanChanges(nil, keys, after, store.GetRevision(), 64<<10)
 		requireError(t, err, nil)
 		for _, change := range changes {
@@ -129,16 +132,16 @@ func TestLoaderRejectsInvalidImages(t *testing.T) {
 	addEvent := func(revision kv.Revision) func(*Loader) error {
 		return func(l *Loader) error { return l.AddHistory([]kv.Event{{KV: makeKey("a", revision)}}) }
 	}
-	// The floor is 5. In each case the first call is valid and the second is not.
+	// The lower bound is 5. In each case the first call is valid and the second is not.
 	for name, calls := range map[string][2]func(*Loader) error{
-		"descending keys":      {addBase("b", 2), addBase("a", 2)},
-		"duplicate key":        {addBase("a", 2), addBase("a", 3)},
-		"empty key":            {addEvent(4), addBase("", 2)},
-		"base after the floor": {addBase("a", 5), addBase("b", 6)},
-		"base after history":   {addEvent(6), addBase("b", 2)},
-		"revision gap":         {addEvent(5), addEvent(7)},
-		"repeated revision":    {addEvent(6), addEvent(6)},
-		"descending revisions": {addEvent(6), addEvent(5)},
+		"descending keys":            {addBase("b", 2), addBase("a", 2)},
+		"duplicate key":              {addBase("a", 2), addBase("a", 3)},
+		"empty key":                  {addEvent(4), addBase("", 2)},
+		"base after the lower bound": {addBase("a", 5), addBase("b", 6)},
+		"base after history":         {addEvent(6), addBase("b", 2)},
+		"revision gap":               {addEvent(5), addEvent(7)},
+		"repeated revision":          {addEvent(6), addEvent(6)},
+		"descending revisions":       {addEvent(6), addEvent(5)},
 	} {
 		loader := NewLoader(5)
 		if first, second := calls[0](loader), calls[1](loader); first != nil || second == nil {
@@ -195,8 +198,8 @@ func checkConcurrentRead(t *testing.T, store *Store, at kv.Revision, keyCount in
 	result, readErr := store.Read(&op, at, 0)
 	changes, _, scanErr := store.ScanChanges(nil, allKeys, at-1, at, 1)
 	if err := errors.Join(readErr, scanErr); err != nil {
-		if !errors.Is(err, kv.ErrCompacted) || store.GetHistoryFloor() < at {
-			t.Errorf("revision %d with floor %d: %v", at, store.GetHistoryFloor(), err)
+		if !errors.Is(err, kv.ErrCompacted) || store.GetHistoryLowerBound() < at {
+			t.Errorf("revision %d with lower bound %d: %v", at, store.GetHistoryLowerBound(), err)
 		}
 		return false
 	}
@@ -210,7 +213,8 @@ func checkConcurrentRead(t *testing.T, store *Store, at kv.Revision, keyCount in
 			newest = keyValue
 		}
 	}
-	if len(kvs) != keyCount || count != int64(keyCount) || newest.ModRevision != at || !bytes.Equal(changes[len(changes)-1].GetKey(), newest.Key) {
+	if len(kvs) != keyCount || count != int64(keyCount) || newest.ModRevision != at ||
+		!bytes.Equal(changes[len(changes)-1].GetKey(), newest.Key) {
 		t.Errorf("revision %d: got %d keys, count %d and newest key %+v", at, len(kvs), count, newest)
 	}
 	return true

@@ -5,7 +5,8 @@ import "github.com/zorvanne/cutover/kv"
 // traversal visits the latest records of a range of keys in order.
 type traversal struct {
 	descending bool
-	// liveAt, unless 0, leaves out the tombstones and the empty children of each node that has not changed after that revision.
+	// liveAt, unless 0, leaves out the tombstones and the empty children of each node that has not changed after that
+	// revision.
 	liveAt kv.Revision
 	// skip reports whether to leave out a subtree; contained is true if all of it is in the range.
 	skip func(subtree *node, contained bool) bool

@@ -38,14 +38,23 @@ func (m *Map[K, V]) Get(key K) (value V, found bool) {
 
 // Set adds or replaces the value of key.
 func (m *Map[K, V]) Set(key K, value V) {
+	stored, _ := m.GetOrAdd(key)
+	*stored = value
+}
+
+// GetOrAdd returns the value of key, which is added as the zero value unless found. The caller may modify it until the
+// next Capture or Delete.
+func (m *Map[K, V]) GetOrAdd(key K) (value *V, found bool) {
 	slot, found := m.slots[key]
 	if !found {
 		slot = m.allocateSlot()
 		m.slots[key] = slot
 	}
 	writable := m.getWritablePage(slot)
-	writable.values[slot%pageLength] = value
-	writable.usedMask |= 1 << (slot % pageLength)
+	if !found {
+		writable.usedMask |= 1 << (slot % pageLength)
+	}
+	return &writable.values[slot%pageLength], found
 }
 
 // Delete removes key, if it is present.
@@ -64,8 +73,14 @@ func (m *Map[K, V]) Delete(key K) {
 
 // Capture returns the present values, in no particular order. The sequence is safe for use while the map changes.
 func (m *Map[K, V]) Capture() iter.Seq[V] {
-	pages := slices.Clone(m.pages)
 	m.generation++
+	return iterateValues(slices.Clone(m.pages))
+}
+
+// GetValues is Capture for a map that does not change meanwhile.
+func (m *Map[K, V]) GetValues() iter.Seq[V] { return iterateValues(m.pages) }
+
+func iterateValues[V any](pages []*page[V]) iter.Seq[V] {
 	return func(yield func(V) bool) {
 		for _, captured := range pages {
 			for index := range captured.values {

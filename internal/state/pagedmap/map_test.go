@@ -31,8 +31,10 @@ func TestMapAndItsCapturesMatchABuiltinMap(t *testing.T) {
 		}
 		key = random.IntN(5 * pageLength)
 		expectedValue, expectedFound := expected[key]
-		if value, found := actual.Get(key); value != expectedValue || found != expectedFound || actual.GetCount() != len(expected) {
-			t.Fatalf("step %d: key %d of %d is %d, %v; expected %d, %v of %d", step, key, actual.GetCount(), value, found, expectedValue, expectedFound, len(expected))
+		if value, found := actual.Get(key); value != expectedValue || found != expectedFound ||
+			actual.GetCount() != len(expected) {
+			t.Fatalf("step %d: key %d of %d is %d, %v; expected %d, %v of %d", step, key, actual.GetCount(), value,
+				found, expectedValue, expectedFound, len(expected))
 		}
 	}
 	for index, captured := range captures {

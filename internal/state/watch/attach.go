@@ -98,7 +98,8 @@ func (s *Stream) attachWatches(requests []kv.WatchRequest) error {
 		case len(s.ended) < maxUnpolledEnds:
 			s.reportEnd(request.ID, refusal)
 		default:
-			return kv.NewError(kv.CodeLimitExceeded, "%d ended watches have not been received; the limit is %d", len(s.ended), maxUnpolledEnds)
+			return kv.NewError(kv.CodeLimitExceeded, "%d ended watches have not been received; the limit is %d",
+				len(s.ended), maxUnpolledEnds)
 		}
 	}
 	s.scheduleCatchUp()
@@ -113,7 +114,8 @@ func (s *Stream) checkRequest(request *kv.WatchRequest) *kv.Error {
 	case !keys.IsSingleKey() && !keys.IsUnbounded() && bytes.Compare(keys.Key, keys.End) >= 0:
 		return kv.NewError(kv.CodeInvalidRequest, "watch range [%.64q, %.64q) is empty", keys.Key, keys.End)
 	case request.StartRevision < 1:
-		return kv.NewError(kv.CodeInvalidRequest, "watch StartRevision is %d; it must be at least 1", request.StartRevision)
+		return kv.NewError(kv.CodeInvalidRequest, "watch StartRevision is %d; it must be at least 1",
+			request.StartRevision)
 	case !request.Resume && request.StartRevision < compaction:
 		return kv.NewCompactedError(request.StartRevision, s.hub.source.Load().store.SkipGap(compaction))
 	}
@@ -127,7 +129,8 @@ func (s *Stream) checkLimits(keys kv.KeyRange, canUseReserve bool) *kv.Error {
 	}
 	switch {
 	case len(s.watches) >= s.maxWatchCount || len(s.ended) >= maxUnpolledEnds:
-		return kv.NewError(kv.CodeLimitExceeded, "session has %d watches; the limit is %d", len(s.watches), s.maxWatchCount)
+		return kv.NewError(kv.CodeLimitExceeded, "session has %d watches; the limit is %d", len(s.watches),
+			s.maxWatchCount)
 	case s.hub.totalWeight+GetWeight(keys) > maxWeight:
 		return kv.NewError(kv.CodeLimitExceeded, "the node has reached its limit of %d watches", s.hub.maxTotalWeight)
 	}
@@ -147,12 +150,13 @@ func (s *Stream) addWatch(request *kv.WatchRequest) {
 		withPrevious: request.WithPrevious,
 		skipPuts:     request.SkipPuts,
 		skipDeletes:  request.SkipDeletes,
-		// Revision 1 has no events, and the lowest history floor is 1.
+		// Revision 1 has no events, and the lowest history lower bound is 1.
 		cursor:      max(1, request.StartRevision-1),
 		outputIndex: noOutput,
 	}
 	w.firstCursor, w.gapEnd = w.cursor, request.GapEnd
-	if w.maxRevisionBytes = h.maxRevisionBytes; request.MaxRevisionBytes > 0 {
+	w.maxRevisionBytes = h.maxRevisionBytes
+	if request.MaxRevisionBytes > 0 {
 		w.maxRevisionBytes = int(min(request.MaxRevisionBytes, int64(h.maxRevisionBytes)))
 	}
 	if len(s.watches) == 0 {

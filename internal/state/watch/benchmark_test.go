@@ -165,7 +165,8 @@ func runHerd(b *testing.B, s *site, requests [][]kv.WatchRequest, eventCount *at
 	startHub(b, hub)
 	probeReady := make(chan struct{}, 1)
 	probe := hub.NewStream(func() { wakeup.SendSignal(probeReady) })
-	requireEqual(b, "Attach error", probe.Attach([]kv.WatchRequest{{Keys: kv.Prefix(""), StartRevision: s.store.GetRevision() + 1}}), nil)
+	requireEqual(b, "Attach error",
+		probe.Attach([]kv.WatchRequest{{Keys: kv.Prefix(""), StartRevision: s.store.GetRevision() + 1}}), nil)
 	var pendingCount atomic.Int64
 	pendingCount.Store(int64(len(requests)))
 	go func() {

@@ -12,8 +12,8 @@ import (
 const (
 	// catchUpWorkerCount bounds the cores that a herd of attaches can take from commits.
 	catchUpWorkerCount = 2
-	// scansPerTurn is how many history scans one stream gets before the next stream's turn.
-	scansPerTurn = 16
+	// scansPerSlice is how many history scans one stream gets before the next stream's turn.
+	scansPerSlice = 16
 )
 
 // streamQueue is a FIFO queue that holds each stream at most once.
@@ -83,21 +83,21 @@ type catchUpWorker struct {
 	buffer []mvcc.Change
 }
 
-// runTurn serves the next stream, and reports whether there was one.
-func (c *catchUpWorker) runTurn() bool {
+// runSlice serves the next stream, and reports whether there was one.
+func (c *catchUpWorker) runSlice() bool {
 	stream := c.hub.catchUpQueue.pop()
 	if stream == nil {
 		c.buffer = resetBuffer(c.buffer)
 		return false
 	}
-	for range scansPerTurn {
+	for range scansPerSlice {
 		next, found := stream.beginScan()
 		if !found {
 			break
 		}
 		c.runScan(next)
 	}
-	stream.endTurn()
+	stream.endSlice()
 	return true
 }
 
@@ -131,7 +131,8 @@ func (s *Stream) beginScan() (scan, bool) {
 	room := max(1, s.hub.maxQueueBytes-s.queuedBytes)
 	// Including the batch in progress lets a frequently matched watch overtake a busy dispatcher.
 	through := max(current.getDispatched(), w.lastMatch)
-	return scan{watch: w, source: current, after: w.cursor, through: through, maxBytes: room, firstCursor: w.firstCursor, gapEnd: w.gapEnd,
+	return scan{watch: w, source: current, after: w.cursor, through: through, maxBytes: room,
+		firstCursor: w.firstCursor, gapEnd: w.gapEnd,
 		retryCount: s.hub.retryCount.Load()}, true
 }
 
@@ -167,12 +168,16 @@ func (s *Stream) finishScan(finished scan, changes []mvcc.Change, last kv.Revisi
 func (s *Stream) checkRevisionSize(w *watch, revision kv.Revision, size int) error {
 	switch {
 	case size > s.hub.maxRevisionBytes:
-		err := kv.NewError(kv.CodeCompacted, "the watch's events of revision %d exceed the limit of %d bytes; read the keys again and watch from a later revision",
+		err := kv.NewError(kv.CodeCompacted,
+			"the watch's events of revision %d exceed the limit of %d bytes; read the keys again and watch from a "+
+				"later revision",
 			revision, s.hub.maxRevisionBytes)
 		err.CompactRevision = revision + 1
 		return err
 	case size > w.maxRevisionBytes:
-		err := kv.NewError(kv.CodeReplyTooLarge, "the watch's events of revision %d have %d bytes; its MaxRevisionBytes is %d", revision, size, w.maxRevisionBytes)
+		err := kv.NewError(kv.CodeReplyTooLarge,
+			"the watch's events of revision %d have %d bytes; its MaxRevisionBytes is %d", revision, size,
+			w.maxRevisionBytes)
 		err.RevisionBytes = int64(size)
 		return err
 	}
@@ -182,7 +187,8 @@ func (s *Stream) checkRevisionSize(w *watch, revision kv.Revision, size int) err
 // failScan ends the watch, after the events that are already queued.
 func (s *Stream) failScan(failed scan, cause *kv.Error) {
 	// The client restarts without Resume, which needs a revision at or past the compaction.
-	if compaction := kv.Revision(s.hub.compaction.Load()); cause.Code == kv.CodeCompacted && cause.CompactRevision < compaction {
+	if compaction := kv.Revision(s.hub.compaction.Load()); cause.Code == kv.CodeCompacted &&
+		cause.CompactRevision < compaction {
 		cause = kv.NewCompactedError(failed.after+1, failed.source.store.SkipGap(compaction))
 	}
 	s.updateWatches(func() {
@@ -195,7 +201,7 @@ func (s *Stream) failScan(failed scan, cause *kv.Error) {
 	s.cloneQueuedChanges()
 }
 
-func (s *Stream) endTurn() {
+func (s *Stream) endSlice() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.scheduled = false

@@ -86,7 +86,8 @@ func TestRunningHubNotifiesEveryStreamOfALargeFanOut(t *testing.T) {
 		isReady := make([]atomic.Bool, len(streams))
 		for index := range streams {
 			streams[index] = hub.NewStream(func() { isReady[index].Store(true) })
-			requireEqual(t, "Attach error", streams[index].Attach([]kv.WatchRequest{makeWatch(1, "a", store.GetRevision()+1, false)}), nil)
+			requireEqual(t, "Attach error",
+				streams[index].Attach([]kv.WatchRequest{makeWatch(1, "a", store.GetRevision()+1, false)}), nil)
 		}
 		time.Sleep(time.Second)
 		for index, stream := range streams {

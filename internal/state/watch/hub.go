@@ -107,7 +107,7 @@ func NewHub(store History) *Hub {
 func (h *Hub) Run(ctx context.Context) {
 	var workers sync.WaitGroup
 	for range catchUpWorkerCount {
-		workers.Go(func() { runSteps(ctx, h.catchUpQueue.available, (&catchUpWorker{hub: h}).runTurn) })
+		workers.Go(func() { runSteps(ctx, h.catchUpQueue.available, (&catchUpWorker{hub: h}).runSlice) })
 	}
 	workers.Go(func() { runSteps(ctx, h.compacted, func() bool { h.cloneQueuedChanges(); return false }) })
 	workers.Go(func() { h.fanOut.run(ctx) })
@@ -155,7 +155,8 @@ func (h *Hub) Advance(visible, compaction kv.Revision) {
 }
 
 // ReplaceStore switches to store, which may start or end elsewhere than the last one. Each revision of the last
-// one must be the same in store, uncertain, or inside a gap. Watches continue from their cursors after the next Advance.
+// one must be the same in store, uncertain, or inside a gap. Watches continue from their cursors after the next
+// Advance.
 func (h *Hub) ReplaceStore(store History) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -195,8 +196,9 @@ func (h *Hub) dispatchBatch() bool {
 	}
 	if after > 0 && !h.index.isEmpty() {
 		var err error
-		if h.batch, last, err = current.store.ScanChanges(h.batch, kv.Prefix(""), after, last, maxBatchBytes); err != nil {
-			// The history floor has passed the dispatcher; catch-up decides each watch's outcome.
+		if h.batch, last, err = current.store.ScanChanges(h.batch, kv.Prefix(""), after, last,
+			maxBatchBytes); err != nil {
+			// The history lower bound has passed the dispatcher; catch-up decides each watch's outcome.
 			h.restart(current.store)
 			return true
 		}
@@ -217,7 +219,8 @@ func (h *Hub) deliverBatch(after kv.Revision) {
 			if len(g.matches) == 0 {
 				h.matchedGroups = append(h.matchedGroups, g)
 			}
-			if matchCount++; matchCount > maxMatchCount && len(g.matches) >= minGroupMatchCount {
+			matchCount++
+			if matchCount > maxMatchCount && len(g.matches) >= minGroupMatchCount {
 				g.omittedThrough = change.GetRevision()
 			} else {
 				g.matches = append(g.matches, change)

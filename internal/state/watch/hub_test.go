@@ -29,7 +29,7 @@ func executeOp(t testing.TB, store *mvcc.Store, op kv.Op) []kv.Event {
 func runUntilIdle(hub *Hub) {
 	worker := catchUpWorker{hub: hub}
 	for working := true; working; {
-		working = hub.dispatchBatch() || worker.runTurn()
+		working = hub.dispatchBatch() || worker.runSlice()
 	}
 }
 
@@ -163,7 +163,8 @@ func TestQueuedEventsAreCopiedAfterCompaction(t *testing.T) {
 	events := n.stream.Poll().Watches[0].Events
 	requireEqual(t, "events", events, expected)
 	for i, event := range events {
-		if &event.KV.Key[0] == &expected[i].KV.Key[0] || i > 0 && &event.Previous.Key[0] == &expected[i].Previous.Key[0] {
+		if &event.KV.Key[0] == &expected[i].KV.Key[0] ||
+			i > 0 && &event.Previous.Key[0] == &expected[i].Previous.Key[0] {
 			t.Errorf("the event of revision %d aliases the store", event.KV.ModRevision)
 		}
 	}
@@ -175,7 +176,8 @@ func TestDeleteAtCompactionBoundaryIsDelivered(t *testing.T) {
 	deletion := executeOp(t, n.store, kv.Op{Delete: &kv.DeleteRequest{Keys: kv.SingleKey("a")}})
 	n.compact(5)
 	n.attach(makeWatch(1, "a", 5, false))
-	requireEqual(t, "update", n.stream.Poll(), kv.Update{Watches: []kv.WatchEvents{{ID: 1, Events: deletion}}, CaughtUp: []kv.WatchID{1}, Progress: 5})
+	requireEqual(t, "update", n.stream.Poll(),
+		kv.Update{Watches: []kv.WatchEvents{{ID: 1, Events: deletion}}, CaughtUp: []kv.WatchID{1}, Progress: 5})
 
 	// A copy whose base revision is the delete cannot deliver it.
 	n.store = mvcc.NewLoader(5).Finish()
@@ -208,7 +210,7 @@ func TestProgressNeverOvertakesEvents(t *testing.T) {
 
 // https://github.com/etcd-io/etcd/issues/20221
 func TestResumeOnLaggingNodeReplaysNothing(t *testing.T) {
-	for _, snapshotFloor := range []kv.Revision{950, 1000, 1001} {
+	for _, snapshotLowerBound := range []kv.Revision{950, 1000, 1001} {
 		n, peer := newNode(t), newNode(t)
 		n.putThrough("a", 900)
 		n.attach(makeWatch(1, "a", 1001, true))
@@ -216,13 +218,13 @@ func TestResumeOnLaggingNodeReplaysNothing(t *testing.T) {
 		requireEqual(t, "update before the resume point", n.stream.Poll(), kv.Update{Progress: 999})
 
 		peer.putThrough("a", 1010)
-		peer.store.Trim(snapshotFloor)
+		peer.store.Trim(snapshotLowerBound)
 		n.store = peer.store
 		n.hub.ReplaceStore(n.store)
 		runUntilIdle(n.hub)
 		requireEqual(t, "update before Advance", n.stream.Poll(), kv.Update{})
 		n.advance()
-		if all := n.drain(); snapshotFloor <= 1000 {
+		if all := n.drain(); snapshotLowerBound <= 1000 {
 			requireEqual(t, "revisions", all.revisions[1], listRevisions(1001, 1010))
 			requireEqual(t, "caught up", all.caughtUp, []kv.WatchID{1})
 		} else {
@@ -239,7 +241,8 @@ func TestOnlyResumeMayStartBeforeCompaction(t *testing.T) {
 	n.attach(makeWatch(1, "a", 7, false), makeWatch(2, "a", 8, false), makeWatch(3, "a", 1, true))
 	all := n.drain()
 	requireEqual(t, "errors", all.ended, map[kv.WatchID][]kv.Error{1: {*kv.NewCompactedError(7, 8)}})
-	requireEqual(t, "revisions", all.revisions, map[kv.WatchID][]kv.Revision{2: listRevisions(8, 10), 3: listRevisions(2, 10)})
+	requireEqual(t, "revisions", all.revisions,
+		map[kv.WatchID][]kv.Revision{2: listRevisions(8, 10), 3: listRevisions(2, 10)})
 }
 
 func TestInvalidWatchesAreRefused(t *testing.T) {
@@ -286,7 +289,7 @@ func TestScanOfReplacedStoreIsDiscarded(t *testing.T) {
 	n.hub.ReplaceStore(n.store)
 	n.putThrough("a", 5)
 	(&catchUpWorker{hub: n.hub}).runScan(staleScan)
-	stream.endTurn()
+	stream.endSlice()
 	n.putThrough("a", 12)
 	requireEqual(t, "revisions", n.drain().revisions[1], listRevisions(2, 12))
 }

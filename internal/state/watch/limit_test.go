@@ -12,7 +12,8 @@ func TestNodeLimitSpansStreamsAndCountsLongKeys(t *testing.T) {
 	n := newNode(t)
 	n.hub.maxTotalWeight = 5
 	other := n.hub.NewStream(func() {})
-	requireEqual(t, "Attach error", other.Attach([]kv.WatchRequest{makeWatch(1, strings.Repeat("k", 3*bytesPerWatch), 2, false)}), nil)
+	requireEqual(t, "Attach error",
+		other.Attach([]kv.WatchRequest{makeWatch(1, strings.Repeat("k", 3*bytesPerWatch), 2, false)}), nil)
 	n.attach(makeWatch(1, "a", 2, false), makeWatch(2, "a", 2, false))
 	n.putThrough("a", 2)
 	all := n.drain()
@@ -41,12 +42,13 @@ func TestFullNodeRefusesOnlyNewWatches(t *testing.T) {
 	requireEqual(t, "revisions", all.revisions, map[kv.WatchID][]kv.Revision{3: {2}})
 	requireEqual(t, "code", all.ended[2][0].Code, kv.CodeLimitExceeded)
 
-	// This step is expected to fail, and then skips; see journal/bug-full-node-ends-established-watches.md.
+	// This step is expected to fail, and then skips; see journal/bugs/bug-full-node-ends-established-watches.md.
 	resumed.ID = 4
 	n.attach(resumed)
 	ended := n.drain().ended[resumed.ID]
 	t.Run("the reserve is full too", func(t *testing.T) {
-		testsupport.ExpectFailure(t, "bug-full-node-ends-established-watches", len(ended) == 1 && ended[0].Code == kv.CodeLimitExceeded,
+		testsupport.ExpectFailure(t, "bug-full-node-ends-established-watches", len(ended) == 1 &&
+			ended[0].Code == kv.CodeLimitExceeded,
 			"the established watch ends with CodeLimitExceeded; it got %v", ended)
 	})
 }

@@ -19,7 +19,10 @@ func TestDispatchToOverlappingRangesHasBoundedMemory(t *testing.T) {
 	n.advance()
 	revision := n.store.GetRevision() + 1
 	for index := range watchCount {
-		n.attach(kv.WatchRequest{ID: kv.WatchID(index), Keys: kv.KeyRange{Key: formatKey(index), End: []byte("l")}, StartRevision: revision, SkipDeletes: index > 0})
+		n.attach(kv.WatchRequest{
+			ID: kv.WatchID(index), Keys: kv.KeyRange{Key: formatKey(index), End: []byte("l")}, StartRevision: revision,
+			SkipDeletes: index > 0,
+		})
 	}
 	n.drain()
 	executeOp(t, n.store, kv.Op{Delete: &kv.DeleteRequest{Keys: kv.Prefix("k")}})
@@ -34,7 +37,8 @@ func TestDispatchToOverlappingRangesHasBoundedMemory(t *testing.T) {
 	}
 	n.putThrough("kz", revision+1)
 	all := n.drain()
-	requireEqual(t, "events of the unfiltered watch", all.revisions[0], append(slices.Repeat([]kv.Revision{revision}, keyCount), revision+1))
+	requireEqual(t, "events of the unfiltered watch", all.revisions[0],
+		append(slices.Repeat([]kv.Revision{revision}, keyCount), revision+1))
 	requireEqual(t, "events of a filtered watch", all.revisions[watchCount-1], []kv.Revision{revision + 1})
 	requireEqual(t, "progress", n.stream.Poll().Progress, revision+1)
 }

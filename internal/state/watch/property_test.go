@@ -26,7 +26,9 @@ func pickRevision(random *rand.Rand, low, high kv.Revision) kv.Revision {
 
 func makeRange(random *rand.Rand) kv.KeyRange {
 	start := random.IntN(testKeyCount)
-	ends := [][]byte{nil, nil, {0}, formatKey(start + 1 + random.IntN(3)), formatKey(start + 1 + random.IntN(testKeyCount))}
+	ends := [][]byte{
+		nil, nil, {0}, formatKey(start + 1 + random.IntN(3)), formatKey(start + 1 + random.IntN(testKeyCount)),
+	}
 	return kv.KeyRange{Key: formatKey(start), End: ends[random.IntN(len(ends))]}
 }
 
@@ -40,11 +42,15 @@ func makeHistory(t testing.TB, random *rand.Rand, revisionCount int) history {
 	for len(events) < revisionCount {
 		for random.IntN(25) == 0 {
 			events = append(append(events, make(history, random.IntN(8))...), []kv.Event{})
-			store.Jump(events.getLastRevision(), 0)
+			store.Bump(events.getLastRevision(), 0)
 		}
 		txn := &kv.TxnRequest{}
 		for range 1 + random.IntN(3) {
-			op := kv.Op{Put: &kv.PutRequest{Key: formatKey(random.IntN(1 + random.IntN(testKeyCount))), Value: make([]byte, 1+random.IntN(200))}}
+			op := kv.Op{
+				Put: &kv.PutRequest{
+					Key: formatKey(random.IntN(1 + random.IntN(testKeyCount))), Value: make([]byte, 1+random.IntN(200)),
+				},
+			}
 			if random.IntN(8) == 0 {
 				op = kv.Op{Delete: &kv.DeleteRequest{Keys: makeRange(random)}}
 			}
@@ -82,10 +88,10 @@ func (h history) skipGap(revision kv.Revision) kv.Revision {
 // isLostStart reports whether a watch that starts at start continues a history that was lost.
 func (h history) isLostStart(start kv.Revision) bool { return h.skipGap(start-1) > start }
 
-// applyNext applies the revision or the jump that follows the revision of store.
+// applyNext applies the revision or the revision bump that follows the revision of store.
 func (h history) applyNext(store *mvcc.Store) {
 	if next := h.skipGap(store.GetRevision() + 1); len(h[next]) == 0 {
-		store.Jump(next, 0)
+		store.Bump(next, 0)
 	} else {
 		store.Apply(h[next])
 	}
@@ -106,13 +112,13 @@ func (h history) listEvents(request kv.WatchRequest, after, through kv.Revision)
 	return events
 }
 
-// makeStore returns a store that holds the revisions in (floor, head].
-func (h history) makeStore(floor, head kv.Revision) *mvcc.Store {
+// makeStore returns a store that holds the revisions in (lower bound, head].
+func (h history) makeStore(lowerBound, head kv.Revision) *mvcc.Store {
 	store := mvcc.New()
 	for store.GetRevision() < head {
 		h.applyNext(store)
 	}
-	store.Trim(floor)
+	store.Trim(lowerBound)
 	return store
 }
 
@@ -136,7 +142,9 @@ type client struct {
 
 func newClient(t *testing.T, hub *Hub, events history) *client {
 	ready := make(chan struct{}, 1)
-	return &client{t: t, history: events, ready: ready, stream: hub.NewStream(func() { wakeup.SendSignal(ready) }), watches: map[kv.WatchID]*clientWatch{}}
+	return &client{t: t, history: events, ready: ready, stream: hub.NewStream(func() {
+		wakeup.SendSignal(ready)
+	}), watches: map[kv.WatchID]*clientWatch{}}
 }
 
 func (c *client) attach(random *rand.Rand, start kv.Revision) {
@@ -163,17 +171,20 @@ func (c *client) advanceCursor(w *clientWatch, through kv.Revision, events []kv.
 		c.t.Errorf("watch %+v starts inside a gap, but has events", w.request)
 	}
 	if expected := c.history.listEvents(w.request, w.cursor, through); !reflect.DeepEqual(events, expected) {
-		c.t.Errorf("watch %+v, revisions (%d, %d]: got %d events, expected %d", w.request, w.cursor, through, len(events), len(expected))
+		c.t.Errorf("watch %+v, revisions (%d, %d]: got %d events, expected %d", w.request, w.cursor, through,
+			len(events), len(expected))
 	}
 	w.cursor = max(w.cursor, through)
 }
 
-// check consumes update. visible, floor and compaction are the highest values so far.
-func (c *client) check(update kv.Update, visible, floor, compaction kv.Revision) {
+// check consumes update. visible, lower bound and compaction are the highest values so far.
+func (c *client) check(update kv.Update, visible, lowerBound, compaction kv.Revision) {
 	// A watch that ended before it was cancelled still has its last Update.
 	for _, end := range update.Ended {
 		if c.watches[end.ID] == nil {
-			update.Watches = slices.DeleteFunc(update.Watches, func(delivery kv.WatchEvents) bool { return delivery.ID == end.ID })
+			update.Watches = slices.DeleteFunc(update.Watches, func(delivery kv.WatchEvents) bool {
+				return delivery.ID == end.ID
+			})
 			update.CaughtUp = slices.DeleteFunc(update.CaughtUp, func(id kv.WatchID) bool { return id == end.ID })
 		}
 	}
@@ -199,13 +210,14 @@ func (c *client) check(update kv.Update, visible, floor, compaction kv.Revision)
 	}
 	for _, end := range update.Ended {
 		w := c.watches[end.ID]
-		justified := w.cursor < floor || (!w.request.Resume && w.request.StartRevision < compaction)
+		justified := w.cursor < lowerBound || (!w.request.Resume && w.request.StartRevision < compaction)
 		justified = justified || c.history.isLostStart(w.request.StartRevision)
 		if oldest := end.Error.CompactRevision; c.history.isLostStart(oldest) {
 			c.t.Errorf("watch %+v ended with CompactRevision %d, which is inside a gap", w.request, oldest)
 		}
 		if !justified || end.Error.Code != kv.CodeCompacted || end.Error.CompactRevision <= w.cursor+1 {
-			c.t.Errorf("watch %+v at cursor %d, floor %d: ended with %+v", w.request, w.cursor, floor, end.Error)
+			c.t.Errorf("watch %+v at cursor %d, lower bound %d: ended with %+v", w.request, w.cursor, lowerBound,
+				end.Error)
 		}
 		delete(c.watches, end.ID)
 	}
@@ -235,7 +247,7 @@ type simulation struct {
 	worker  catchUpWorker
 	clients []*client
 	// These are the highest values so far, across stores.
-	visible, floor, compaction kv.Revision
+	visible, lowerBound, compaction kv.Revision
 }
 
 func (s *simulation) advance(visible kv.Revision) {
@@ -243,7 +255,7 @@ func (s *simulation) advance(visible kv.Revision) {
 	s.visible = max(s.visible, visible)
 }
 
-func (s *simulation) poll(c *client) { c.check(c.stream.Poll(), s.visible, s.floor, s.compaction) }
+func (s *simulation) poll(c *client) { c.check(c.stream.Poll(), s.visible, s.lowerBound, s.compaction) }
 
 func (s *simulation) runStep() {
 	head, c := s.store.GetRevision(), s.clients[s.random.IntN(1+s.random.IntN(len(s.clients)))]
@@ -255,7 +267,7 @@ func (s *simulation) runStep() {
 	case choice < 100:
 		s.hub.dispatchBatch()
 	case choice < 120:
-		s.worker.runTurn()
+		s.worker.runSlice()
 	case choice < 150:
 		s.runInterleavedScan()
 	case choice < 175:
@@ -267,11 +279,11 @@ func (s *simulation) runStep() {
 	case choice < 199:
 		s.compaction = max(s.compaction, s.history.skipGap(s.visible-kv.Revision(s.random.IntN(80))))
 		s.store.Trim(s.compaction - 1 - kv.Revision(s.random.IntN(20)))
-		s.floor = max(s.floor, s.store.GetHistoryFloor())
+		s.lowerBound = max(s.lowerBound, s.store.GetHistoryLowerBound())
 	default:
 		head = min(s.history.getLastRevision(), pickRevision(s.random, max(1, head-20), head+20))
 		s.store = s.history.makeStore(head-kv.Revision(s.random.IntN(100)), head)
-		s.floor = max(s.floor, s.store.GetHistoryFloor())
+		s.lowerBound = max(s.lowerBound, s.store.GetHistoryLowerBound())
 		s.hub.ReplaceStore(s.store)
 	}
 }
@@ -287,7 +299,7 @@ func (s *simulation) runInterleavedScan() {
 		}
 		s.worker.runScan(next)
 	}
-	stream.endTurn()
+	stream.endSlice()
 }
 
 func TestHubMatchesModel(t *testing.T) {
@@ -313,12 +325,13 @@ func TestHubMatchesModel(t *testing.T) {
 				}
 				update := c.stream.Poll()
 				requireEqual(t, "update without a signal", update, kv.Update{Progress: s.visible})
-				c.check(update, s.visible, s.floor, s.compaction)
+				c.check(update, s.visible, s.lowerBound, s.compaction)
 				requireEqual(t, "all watches complete", c.isComplete(), true)
 				requireEqual(t, "watch count", c.stream.GetWatchCount(), len(c.watches))
 				c.stream.Close()
 			}
-			requireEqual(t, "hub is empty", s.hub.index.isEmpty() && s.hub.waiting.Len() == 0 && len(s.hub.streams) == 0, true)
+			requireEqual(t, "hub is empty", s.hub.index.isEmpty() && s.hub.waiting.Len() == 0 &&
+				len(s.hub.streams) == 0, true)
 		})
 	}
 }

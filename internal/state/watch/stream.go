@@ -54,7 +54,7 @@ type Stream struct {
 	lastProgress kv.Revision
 
 	// unscanned holds the watches that may have no events to catch up on. They are served
-	// even while the queue is full, so that a quiet watch never falls behind the history floor.
+	// even while the queue is full, so that a quiet watch never falls behind the history lower bound.
 	unscanned list.List
 	// backlog holds the watches that need room in the queue.
 	backlog list.List
@@ -140,7 +140,8 @@ func convertOutputs(outputs []output) (watches []kv.WatchEvents, caughtUp []kv.W
 			for i, change := range queued.changes {
 				events[i] = change.GetEvent(queued.watch.withPrevious)
 			}
-			watches = append(watches, kv.WatchEvents{ID: queued.watch.id, Events: events[:count:count], GapEnd: queued.gapEnd})
+			watches = append(watches,
+				kv.WatchEvents{ID: queued.watch.id, Events: events[:count:count], GapEnd: queued.gapEnd})
 			events = events[count:]
 		}
 		if queued.caughtUp {
@@ -171,7 +172,8 @@ func (s *Stream) deliver(w *watch, changes []mvcc.Change) bool {
 func (s *Stream) deferToCatchUp(w *watch, after, lastMatch kv.Revision) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if w.lastMatch = lastMatch; w.live {
+	w.lastMatch = lastMatch
+	if w.live {
 		s.suspend(w, after)
 		w.moveTo(&s.unscanned)
 		s.scheduleCatchUp()
@@ -193,12 +195,16 @@ func (s *Stream) cloneQueuedChanges() {
 func (s *Stream) isFull() bool { return s.queuedBytes >= s.hub.maxQueueBytes || s.buffer.IsWaiting() }
 
 // enqueue queues whole revisions of changes for w until the queue is full, or one is too large for w or
-// exceeds maxMeasuredBytes. It returns the first revision that it rejected, or 0, and the size that it measured of that.
-func (s *Stream) enqueue(w *watch, changes []mvcc.Change, maxMeasuredBytes int) (rejected kv.Revision, rejectedBytes int) {
+// exceeds maxMeasuredBytes. It returns the first revision that it rejected, or 0, and the size that it measured of
+// that.
+func (s *Stream) enqueue(
+	w *watch, changes []mvcc.Change, maxMeasuredBytes int,
+) (rejected kv.Revision, rejectedBytes int) {
 	for len(changes) > 0 {
 		count, revisionBytes := w.measureRevision(changes, maxMeasuredBytes)
 		if revisionBytes > 0 {
-			if revisionBytes > min(maxMeasuredBytes, w.maxRevisionBytes) || s.queuedBytes >= s.hub.maxQueueBytes || !s.buffer.TryAdd(revisionBytes) {
+			if revisionBytes > min(maxMeasuredBytes, w.maxRevisionBytes) || s.queuedBytes >= s.hub.maxQueueBytes ||
+				!s.buffer.TryAdd(revisionBytes) {
 				return changes[0].GetRevision(), revisionBytes
 			}
 			s.appendChanges(w, changes[:count])

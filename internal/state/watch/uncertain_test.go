@@ -13,7 +13,7 @@ const testGapEnd = 1 << 20
 func TestUncertainCursorNeedsTheGapEndOfThisHistory(t *testing.T) {
 	n := newNode(t)
 	n.putThrough("a", 5)
-	n.store.Jump(testGapEnd, 3)
+	n.store.Bump(testGapEnd, 3)
 	n.advance()
 	n.attach(makeWatch(1, "a", 2, false))
 	requireEqual(t, "GapEnd of uncertain events", n.stream.Poll().Watches[0].GapEnd, testGapEnd)
@@ -35,35 +35,35 @@ func TestProgressIsNeverUncertain(t *testing.T) {
 	for range 3 {
 		executeOp(t, n.store, kv.Op{Put: &kv.PutRequest{Key: []byte("a")}})
 	}
-	n.store.Jump(testGapEnd, 2)
+	n.store.Bump(testGapEnd, 2)
 	n.advance()
 	requireEqual(t, "progress during the backlog", n.stream.Poll().Progress, 1)
 	requireEqual(t, "last progress", n.drain().progress, testGapEnd)
 }
 
-func TestEventsCarryTheGapEndBeforeAndAcrossTheJump(t *testing.T) {
+func TestEventsCarryTheGapEndBeforeAndAcrossTheBump(t *testing.T) {
 	n := newNode(t)
 	n.store.AnnounceGap(replication.Gap{From: 5, To: testGapEnd, FirstUncertain: 3})
 	n.putThrough("a", 5)
 	n.attach(makeWatch(1, "a", 2, false))
 	update := n.stream.Poll()
-	requireEqual(t, "GapEnd before the jump", update.Watches[0].GapEnd, testGapEnd)
-	requireEqual(t, "progress before the jump", update.Progress, 0)
+	requireEqual(t, "GapEnd before the revision bump", update.Watches[0].GapEnd, testGapEnd)
+	requireEqual(t, "progress before the revision bump", update.Progress, 0)
 
 	n.stream.Cancel([]kv.WatchID{1})
-	n.store.Jump(testGapEnd, 3)
+	n.store.Bump(testGapEnd, 3)
 	n.putThrough("a", testGapEnd+1)
 	n.attach(makeWatch(2, "a", 2, false))
 	requireEqual(t, "GapEnd of events on both sides of the gap", n.stream.Poll().Watches[0].GapEnd, testGapEnd)
 }
 
-func TestUncertainCursorIsCheckedBeforeTheJump(t *testing.T) {
+func TestUncertainCursorIsCheckedBeforeTheBump(t *testing.T) {
 	n := newNode(t)
 	n.store.AnnounceGap(replication.Gap{From: 7, To: testGapEnd, FirstUncertain: 3})
 	n.putThrough("a", 4)
-	proven := makeWatch(2, "a", 5, true)
-	proven.GapEnd = testGapEnd
-	n.attach(makeWatch(1, "a", 5, true), proven, makeWatch(3, "a", 3, true))
+	verified := makeWatch(2, "a", 5, true)
+	verified.GapEnd = testGapEnd
+	n.attach(makeWatch(1, "a", 5, true), verified, makeWatch(3, "a", 3, true))
 	requireEqual(t, "ends of the watch without GapEnd", len(n.drain().ended[1]), 1)
 	n.putThrough("a", 5)
 	after := n.drain()
@@ -84,7 +84,7 @@ func TestReplacedStoreChecksTheCursorOfAnAttachedWatch(t *testing.T) {
 			n.putThrough("a", 3)
 			requireEqual(t, "events before the seed", len(n.drain().revisions[1]), 2)
 			seeded.putThrough("a", gap.From)
-			seeded.store.Jump(gap.To, gap.FirstUncertain)
+			seeded.store.Bump(gap.To, gap.FirstUncertain)
 			n.hub.ReplaceStore(mvcc.New())
 			n.store = seeded.store
 			n.hub.ReplaceStore(n.store)

@@ -51,7 +51,8 @@ func (w *watch) isFiltered(change mvcc.Change) bool {
 // measureRevision returns how many of changes are in the first revision, and the size of w's events among them.
 // It stops once that exceeds maxBytes.
 func (w *watch) measureRevision(changes []mvcc.Change, maxBytes int) (count, size int) {
-	for revision := changes[0].GetRevision(); count < len(changes) && size <= maxBytes && changes[count].GetRevision() == revision; count++ {
+	for revision := changes[0].GetRevision(); count < len(changes) && size <= maxBytes &&
+		changes[count].GetRevision() == revision; count++ {
 		if !w.isFiltered(changes[count]) {
 			size += changes[count].GetEventSize(w.withPrevious)
 		}

@@ -26,7 +26,7 @@ const _ = uint(disk.MaxChunkBytes - replication.MaxPageBytes)
 // manifest is the Data of a disk.Root.
 type manifest struct {
 	Version uint32 `field:"1"`
-	// Header.HistoryFloor is the revision of the base chunks.
+	// Header.HistoryLowerBound is the revision of the base chunks.
 	Header replication.Header `field:"2"`
 	Local  state.Local        `field:"3"`
 	// Chunks describes the root's chunks, in order.
@@ -49,13 +49,15 @@ func decodeManifest(store *disk.Store, root disk.Root) (*manifest, error) {
 		return nil, fmt.Errorf("%w: checkpoint manifest: %w", disk.ErrUndecodable, err)
 	}
 	if decoded.Version != manifestVersion {
-		return nil, fmt.Errorf("checkpoint manifest has format version %d; this build reads version %d", decoded.Version, manifestVersion)
+		return nil, fmt.Errorf("checkpoint manifest has format version %d; this build reads version %d",
+			decoded.Version, manifestVersion)
 	}
 	if err := version.CheckSupported("the checkpoint", decoded.Header.Control.FeatureVersion); err != nil {
 		return nil, err
 	}
 	if len(decoded.Chunks) != len(root.Chunks) {
-		return nil, fmt.Errorf("%w: checkpoint manifest describes %d chunks, but its root has %d", disk.ErrUndecodable, len(decoded.Chunks), len(root.Chunks))
+		return nil, fmt.Errorf("%w: checkpoint manifest describes %d chunks, but its root has %d", disk.ErrUndecodable,
+			len(decoded.Chunks), len(root.Chunks))
 	}
 	return decoded, nil
 }
@@ -68,7 +70,7 @@ type Writer struct {
 	buffer   []byte
 }
 
-// NewWriter starts an image whose base is at header.HistoryFloor.
+// NewWriter starts an image whose base is at header.HistoryLowerBound.
 func NewWriter(store *disk.Store, header replication.Header, local state.Local) *Writer {
 	return &Writer{store: store, manifest: manifest{Version: manifestVersion, Header: header, Local: local}}
 }
@@ -76,7 +78,8 @@ func NewWriter(store *disk.Store, header replication.Header, local state.Local) 
 // Write stores chunk, which holds records of section, and returns its size on disk.
 func (w *Writer) Write(ctx context.Context, section uint8, chunk replication.Chunk) (int64, error) {
 	chunk.Header = nil
-	if len(chunk.Base)+len(chunk.History)+len(chunk.Leases)+len(chunk.Writers)+len(chunk.Replies)+len(chunk.Changes) == 0 {
+	if len(chunk.Base)+len(chunk.History)+len(chunk.Leases)+len(chunk.Writers)+len(chunk.Replies)+
+		len(chunk.Changes) == 0 {
 		return 0, nil
 	}
 	w.buffer = w.store.Format().Append(w.buffer[:0], &chunk)
@@ -89,7 +92,8 @@ func (w *Writer) Write(ctx context.Context, section uint8, chunk replication.Chu
 		info.LastRevision = chunk.History[len(chunk.History)-1].KV.ModRevision
 	}
 	if len(chunk.Changes) > 0 {
-		info.FirstSequence, info.LastSequence = chunk.Changes[0].Position.Sequence, chunk.Changes[len(chunk.Changes)-1].Position.Sequence
+		info.FirstSequence, info.LastSequence = chunk.Changes[0].Position.Sequence,
+			chunk.Changes[len(chunk.Changes)-1].Position.Sequence
 	}
 	w.manifest.Chunks, w.chunkIDs = append(w.manifest.Chunks, info), append(w.chunkIDs, id)
 	return info.ByteCount, nil
@@ -107,7 +111,9 @@ func (w *Writer) Release() {
 }
 
 // writeSections writes image from cursor through the end of section last.
-func (w *Writer) writeSections(ctx context.Context, image *state.Image, cursor replication.SeedCursor, last uint8) error {
+func (w *Writer) writeSections(
+	ctx context.Context, image *state.Image, cursor replication.SeedCursor, last uint8,
+) error {
 	for cursor.Section <= last {
 		chunk, err := image.ReadChunk(cursor)
 		if err != nil {
@@ -144,25 +150,27 @@ func Save(ctx context.Context, store *disk.Store, image *state.Image, candidates
 		return disk.Root{}, err
 	}
 	// An image that was captured before the trim, or after a restart, may still need the older history.
-	if base == nil || base.Header.HistoryFloor > image.Header.HistoryFloor {
+	if base == nil || base.Header.HistoryLowerBound > image.Header.HistoryLowerBound {
 		base, baseRoot = previous, previousRoot
 	}
 	writer := NewWriter(store, image.Header, image.Local)
-	if previous.Header.Position.Revision < image.Header.HistoryFloor {
+	if previous.Header.Position.Revision < image.Header.HistoryLowerBound {
 		err = writer.writeSections(ctx, image, replication.SeedCursor{}, state.SectionBase)
 	} else {
-		writer.manifest.Header.HistoryFloor = base.Header.HistoryFloor
+		writer.manifest.Header.HistoryLowerBound = base.Header.HistoryLowerBound
 		// The reused history may span gaps that the image has trimmed.
 		trimmedGaps := slices.DeleteFunc(slices.Clone(previous.Header.Gaps), func(gap replication.Gap) bool {
-			return gap.To <= base.Header.HistoryFloor || gap.To > image.Header.HistoryFloor
+			return gap.To <= base.Header.HistoryLowerBound || gap.To > image.Header.HistoryLowerBound
 		})
 		writer.manifest.Header.Gaps = slices.Concat(trimmedGaps, image.Header.Gaps)
 		writer.reuse(base, baseRoot, func(info chunkInfo) bool { return info.Section == state.SectionBase })
 	}
 	if err == nil {
-		floor := writer.manifest.Header.HistoryFloor
-		writer.reuse(previous, previousRoot, func(info chunkInfo) bool { return info.LastRevision > floor })
-		history := replication.SeedCursor{Section: state.SectionHistory, Offset: int64(previous.Header.Position.Revision)}
+		lowerBound := writer.manifest.Header.HistoryLowerBound
+		writer.reuse(previous, previousRoot, func(info chunkInfo) bool { return info.LastRevision > lowerBound })
+		history := replication.SeedCursor{
+			Section: state.SectionHistory, Offset: int64(previous.Header.Position.Revision),
+		}
 		err = writer.writeSections(ctx, image, history, state.SectionReplies)
 	}
 	if err == nil {
@@ -176,7 +184,9 @@ func Save(ctx context.Context, store *disk.Store, image *state.Image, candidates
 }
 
 // findPredecessor returns an empty manifest if no candidate fits.
-func findPredecessor(store *disk.Store, header *replication.Header, local state.Local, candidates []disk.Root) (*manifest, disk.Root, error) {
+func findPredecessor(
+	store *disk.Store, header *replication.Header, local state.Local, candidates []disk.Root,
+) (*manifest, disk.Root, error) {
 	for _, root := range candidates {
 		if len(root.Data) == 0 {
 			continue
@@ -185,8 +195,10 @@ func findPredecessor(store *disk.Store, header *replication.Header, local state.
 		if err != nil {
 			return nil, disk.Root{}, err
 		}
-		bothReady := previous.Header.Control.Phase == replication.PhaseReady && header.Control.Phase == replication.PhaseReady
-		if bothReady && previous.Local.Origin == local.Origin && previous.Header.Position.Sequence <= header.Position.Sequence && !previous.hasOversizedChunk() {
+		bothReady := previous.Header.Control.Phase == replication.PhaseReady &&
+			header.Control.Phase == replication.PhaseReady
+		if bothReady && previous.Local.Origin == local.Origin &&
+			previous.Header.Position.Sequence <= header.Position.Sequence && !previous.hasOversizedChunk() {
 			return previous, root, nil
 		}
 	}

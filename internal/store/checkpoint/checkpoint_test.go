@@ -17,6 +17,7 @@ import (
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/state/mvcc"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 type fixture struct {
@@ -44,7 +45,8 @@ func (f *fixture) apply(command state.Command) {
 
 func (f *fixture) write(request kv.Request) {
 	f.sequence++
-	request.ID, request.OldestPending = kv.RequestID{Writer: 1 + kv.WriterID(f.sequence%5), Sequence: f.sequence}, f.sequence
+	request.ID, request.OldestPending = kv.RequestID{Writer: 1 + kv.WriterID(f.sequence%5), Sequence: f.sequence},
+		f.sequence
 	f.apply(state.Command{Request: &request})
 }
 
@@ -76,7 +78,7 @@ func (f *fixture) saveAndCompare() {
 	f.check(err)
 	describe := func(machine *state.Machine) []any {
 		v := machine.GetView(state.PeerState{})
-		history, _, err := v.Keys.ScanHistory(image.Header.HistoryFloor, v.Position.Revision, 1<<30)
+		history, _, err := v.Keys.ScanHistory(image.Header.HistoryLowerBound, v.Position.Revision, 1<<30)
 		f.check(err)
 		changes, _ := v.ReadChanges(&replication.ReadChangesRequest{SeedID: 1}, 1<<30)
 		format := f.store.Format()
@@ -84,7 +86,10 @@ func (f *fixture) saveAndCompare() {
 		if changes != nil {
 			encoded = append(encoded, format.Append(nil, changes))
 		}
-		return []any{v.Control, v.Position, v.Digest, v.Local, v.RetainedBytes, v.GetCompaction(), machine.CaptureLeases()(), string(slices.Concat(encoded...))}
+		return []any{
+			v.Control, v.Position, v.Digest, v.Local, v.RetainedBytes, v.GetCompaction(), machine.CaptureLeases()(),
+			string(slices.Concat(encoded...)),
+		}
 	}
 	if !cmp.Equal(describe(f.machine), describe(loaded), cmpopts.EquateEmpty()) {
 		f.t.Fatal("the loaded machine differs from the saved one")
@@ -106,6 +111,7 @@ func runOnBothFormats(t *testing.T, test func(*fixture)) {
 }
 
 func TestCheckpointReusesChunksUntilTrimmedHistoryDominates(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	runOnBothFormats(t, func(f *fixture) {
 		f.writeRandomKeys(90, 1<<20)
 		f.saveAndCompare()
@@ -135,10 +141,13 @@ func TestCheckpointReusesChunksUntilTrimmedHistoryDominates(t *testing.T) {
 }
 
 func TestHistoryThatOnlyAddedKeysIsNotRewritten(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	runOnBothFormats(t, func(f *fixture) {
 		putKeysAndTrim := func() {
 			for index := range 40 {
-				f.write(kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: fmt.Append(nil, "key", index), Value: make([]byte, 1<<20)}}})
+				f.write(kv.Request{
+					Op: kv.Op{Put: &kv.PutRequest{Key: fmt.Append(nil, "key", index), Value: make([]byte, 1<<20)}},
+				})
 			}
 			f.saveAndCompare()
 			f.compactAndTrim()
@@ -210,7 +219,8 @@ func TestNextBaseOfReplacedStateIsNotAdopted(t *testing.T) {
 		f.compactAndTrim()
 		replacement, callCount := state.NewPrimary("source"), 0
 		f.requireRebase(false, func() *state.View {
-			if callCount++; callCount == 1 {
+			callCount++
+			if callCount == 1 {
 				return f.getView()
 			}
 			return replacement.GetView(state.PeerState{})
@@ -237,7 +247,8 @@ func TestRebaseBudgetFollowsTimeSizeAndGrowth(t *testing.T) {
 		{mvcc.Stats{HistoryBytes: 5 << 20}, mvcc.Stats{LiveBytes: 10 << 20, HistoryBytes: 25 << 20}, 100 << 20},
 	} {
 		if actual := getRebaseBudget(10*time.Second, test.start, test.current); actual != test.expected {
-			t.Errorf("budget after 10 s from %+v to %+v = %d, expected %d", test.start, test.current, actual, test.expected)
+			t.Errorf("budget after 10 s from %+v to %+v = %d, expected %d", test.start, test.current, actual,
+				test.expected)
 		}
 	}
 }
@@ -256,10 +267,16 @@ func TestCheckpointKeepsChangesThatTheStandbyLacks(t *testing.T) {
 
 func (f *fixture) openLink() {
 	configuration := replication.Configuration{Epoch: 2, Primary: "source", Mode: replication.ModeAsync}
-	f.apply(state.Command{Control: &replication.Command{Transition: &replication.Transition{Kind: replication.Attach, From: 1, To: configuration}}})
-	f.apply(state.Command{Control: &replication.Command{OpenLink: &replication.SeedCommand{Configuration: configuration, Link: replication.Link{
-		SeedID: 1, Keyspace: 1, RetentionBytes: 1 << 30, Members: []replication.Member{{Name: "source"}, {Name: "target"}},
-	}}}})
+	f.apply(state.Command{
+		Control: &replication.Command{
+			Transition: &replication.Transition{Kind: replication.Attach, From: 1, To: configuration},
+		},
+	})
+	f.apply(state.Command{Control: &replication.Command{OpenLink: &replication.SeedCommand{Configuration: configuration,
+		Link: replication.Link{
+			SeedID: 1, Keyspace: 1, RetentionBytes: 1 << 30,
+			Members: []replication.Member{{Name: "source"}, {Name: "target"}},
+		}}}})
 }
 
 func TestCheckpointWritesEachRetainedChangeOnceUntilItsChunkIsPartlyAcknowledged(t *testing.T) {
@@ -295,7 +312,8 @@ func TestCheckpointWritesEachRetainedChangeOnceUntilItsChunkIsPartlyAcknowledged
 		}{{start, 0}, {positions[129], 70}, {positions[199], 0}, {positions[298], 1}, {positions[299], 0}} {
 			f.apply(state.Command{Acknowledge: &replication.Acknowledgement{SeedID: 1, Position: test.acknowledged}})
 			if count := saveChanges(); count != test.expectedCount {
-				f.t.Fatalf("after the acknowledgement of %+v a checkpoint wrote %d changes, expected %d", test.acknowledged, count, test.expectedCount)
+				f.t.Fatalf("after the acknowledgement of %+v a checkpoint wrote %d changes, expected %d",
+					test.acknowledged, count, test.expectedCount)
 			}
 		}
 	})

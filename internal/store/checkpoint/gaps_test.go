@@ -9,7 +9,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// restartCluster makes the primary jump, and resumes it.
+// restartCluster makes the primary revision bump, and resumes it.
 func (f *fixture) restartCluster() {
 	f.apply(state.Command{Restart: &state.RestartCommand{Keyspace: 1}, UnixMicroseconds: 1_800_000_000_000_000})
 	f.apply(state.Command{Control: &replication.Command{Resume: f.getView().Control.Restart.ID}})
@@ -39,7 +39,7 @@ func TestCheckpointKeepsGapsUntilItsBasePassesThem(t *testing.T) {
 		}
 		f.requireStoredGaps(gaps)
 
-		// The floor is now inside the second gap. The reused history still spans the first.
+		// The lower bound is now inside the second gap. The reused history still spans the first.
 		f.write(kv.Request{Compact: &kv.CompactRequest{Revision: gaps[1].From + 10}})
 		f.getView().Keys.Trim(gaps[1].From + 9)
 		f.writeRandomKeys(20, 100)

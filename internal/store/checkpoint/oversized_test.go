@@ -16,7 +16,8 @@ func TestOversizedChunksLoadAndAreRewritten(t *testing.T) {
 		txn, reply := &kv.TxnRequest{}, &kv.RangeResponse{}
 		for index := range 45 {
 			put := &kv.PutRequest{Key: fmt.Append(nil, "key", index), Value: make([]byte, 1<<20)}
-			txn.Then, reply.KVs = append(txn.Then, kv.Op{Put: put}), append(reply.KVs, kv.KeyValue{Key: put.Key, Value: put.Value})
+			txn.Then, reply.KVs = append(txn.Then, kv.Op{Put: put}),
+				append(reply.KVs, kv.KeyValue{Key: put.Key, Value: put.Value})
 		}
 		f.write(kv.Request{Op: kv.Op{Txn: txn}})
 		image, id := f.machine.Capture(), kv.RequestID{Writer: 77, Sequence: 1}
@@ -28,7 +29,9 @@ func TestOversizedChunksLoadAndAreRewritten(t *testing.T) {
 		f.check(err)
 		_, err = writer.Write(f.t.Context(), state.SectionReplies, replication.Chunk{
 			Writers: []replication.Writer{{ID: id.Writer, OldestPending: 1, LastWrite: image.Header.Position}},
-			Replies: []replication.Reply{{ID: id, OldestPending: 1, Response: &kv.Response{Result: kv.OpResult{Range: reply}}}},
+			Replies: []replication.Reply{
+				{ID: id, OldestPending: 1, Response: &kv.Response{Result: kv.OpResult{Range: reply}}},
+			},
 		})
 		f.check(err)
 		f.root = writer.GetRoot()
@@ -43,7 +46,8 @@ func TestOversizedChunksLoadAndAreRewritten(t *testing.T) {
 			f.t.Fatal("the next checkpoint still has an oversized chunk")
 		}
 		retry := &kv.Request{ID: id, OldestPending: 1, Op: kv.Op{Txn: txn}}
-		if result := f.machine.Apply(&state.Command{Request: retry}); result.Error == nil || !errors.Is(result.Error, kv.ErrUnknownOutcome) {
+		if result := f.machine.Apply(&state.Command{Request: retry}); result.Error == nil ||
+			!errors.Is(result.Error, kv.ErrUnknownOutcome) {
 			f.t.Fatalf("a retry got error %v, expected an unknown outcome", result.Error)
 		}
 	})

@@ -34,12 +34,14 @@ func Rebase(ctx context.Context, store *disk.Store, root disk.Root, getView func
 		return false, err
 	}
 	v := getView()
-	header := replication.Header{Control: v.Control, Position: v.Position, HistoryFloor: v.Keys.GetHistoryFloor()}
+	header := replication.Header{
+		Control: v.Control, Position: v.Position, HistoryLowerBound: v.Keys.GetHistoryLowerBound(),
+	}
 	previous, _, err := findPredecessor(store, &header, v.Local, []disk.Root{root})
-	if err != nil || !previous.needsRebase(header.HistoryFloor, v.Keys.GetStats().LiveBytes) {
+	if err != nil || !previous.needsRebase(header.HistoryLowerBound, v.Keys.GetStats().LiveBytes) {
 		return false, err
 	}
-	release, err := v.Keys.Pin(header.HistoryFloor)
+	release, err := v.Keys.Pin(header.HistoryLowerBound)
 	if err != nil {
 		return false, err
 	}
@@ -57,7 +59,7 @@ func Rebase(ctx context.Context, store *disk.Store, root disk.Root, getView func
 			return false, nil
 		}
 		var chunk replication.Chunk
-		if chunk.Base, from, err = v.Keys.ScanKeys(header.HistoryFloor, from, baseChunkBytes); err != nil {
+		if chunk.Base, from, err = v.Keys.ScanKeys(header.HistoryLowerBound, from, baseChunkBytes); err != nil {
 			return false, err
 		}
 		byteCount, err := writer.Write(ctx, state.SectionBase, chunk)
@@ -78,15 +80,15 @@ func getRebaseBudget(elapsed time.Duration, start, current mvcc.Stats) int64 {
 	return int64(bytesPerSecond*elapsed.Seconds()) + rebaseGrowthFactor*max(0, grownBytes)
 }
 
-// needsRebase reports whether a base of liveBytes at floor would free half as much disk as the checkpoint would then take.
-// History that only added keys frees none.
-func (m *manifest) needsRebase(floor kv.Revision, liveBytes int64) bool {
+// needsRebase reports whether a base of liveBytes at lowerBound would free half as much disk as the checkpoint would
+// then take. History that only added keys frees none.
+func (m *manifest) needsRebase(lowerBound kv.Revision, liveBytes int64) bool {
 	var baseBytes, trimmedBytes, totalBytes int64
 	for _, info := range m.Chunks {
 		totalBytes += info.ByteCount
 		if info.Section == state.SectionBase {
 			baseBytes += info.ByteCount
-		} else if info.Section == state.SectionHistory && info.LastRevision <= floor {
+		} else if info.Section == state.SectionHistory && info.LastRevision <= lowerBound {
 			trimmedBytes += info.ByteCount
 		}
 	}

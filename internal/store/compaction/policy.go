@@ -23,7 +23,7 @@ const (
 
 // Usage describes a database at one moment.
 type Usage struct {
-	// Revision is the released revision, and Compaction the compaction revision.
+	// Revision is the visible revision, and Compaction the compaction revision.
 	Revision, Compaction kv.Revision
 	// Limit is the highest revision whose earlier history no standby needs.
 	Limit               kv.Revision
@@ -49,7 +49,8 @@ type Policy struct {
 	// limit is the latest Usage.Limit, and progressAt when the standby last advanced or was current.
 	limit      kv.Revision
 	progressAt time.Time
-	// maxStagedChunkCount is the highest Usage.StagedChunkCount at limit. A copy that fails and starts again is no progress.
+	// maxStagedChunkCount is the highest Usage.StagedChunkCount at limit. A copy that fails and starts again is no
+	// progress.
 	maxStagedChunkCount uint64
 }
 
@@ -96,7 +97,8 @@ func (p *Policy) IsBlockedByStandby(now time.Time, usage Usage) bool {
 	if usage.Limit != p.limit || usage.Limit >= usage.Revision || usage.StagedChunkCount > p.maxStagedChunkCount {
 		p.limit, p.maxStagedChunkCount, p.progressAt = usage.Limit, usage.StagedChunkCount, now
 	}
-	return now.Sub(p.progressAt) >= p.MinHistory && usage.isUnderPressure() && usage.RetainedBytes >= usage.MaxBytes-usage.SizeBytes
+	return now.Sub(p.progressAt) >= p.MinHistory && usage.isUnderPressure() &&
+		usage.RetainedBytes >= usage.MaxBytes-usage.SizeBytes
 }
 
 // revisionWindow holds about stepsPerWindow samples, of which only the first may be older than the window.

@@ -46,17 +46,21 @@ func TestCompactionRespectsEveryWindow(t *testing.T) {
 				keptSeconds = minSeconds
 			}
 			if revision := policy.ChooseRevision(now, usage); revision != 0 {
-				if revision <= usage.Compaction || revision > getRevisionBefore(keptSeconds) || revision > usage.Limit || second < heldUntil && revision > held {
-					t.Fatalf("seed %d, second %d: compaction to %d with usage %+v and a hold on %d until second %d", seed, second, revision, usage, held, heldUntil)
+				if revision <= usage.Compaction || revision > getRevisionBefore(keptSeconds) ||
+					revision > usage.Limit || second < heldUntil && revision > held {
+					t.Fatalf("seed %d, second %d: compaction to %d with usage %+v and a hold on %d until second %d",
+						seed, second, revision, usage, held, heldUntil)
 				}
 				usage.Compaction = revision
 				compactionCount++
 			}
-			if due := getRevisionBefore(keptSeconds * 12 / 10); !isStandbyStalled && second >= heldUntil && max(1, usage.Compaction) < due {
+			if due := getRevisionBefore(keptSeconds * 12 / 10); !isStandbyStalled && second >= heldUntil &&
+				max(1, usage.Compaction) < due {
 				t.Fatalf("seed %d, second %d: usage is %+v, but revision %d is due", seed, second, usage, due)
 			}
 		}
-		if sampleCount := len(policy.recent.samples) + len(policy.old.samples); compactionCount == 0 || sampleCount > 2*(stepsPerWindow+2) {
+		if sampleCount := len(policy.recent.samples) + len(policy.old.samples); compactionCount == 0 ||
+			sampleCount > 2*(stepsPerWindow+2) {
 			t.Fatalf("seed %d: %d compactions and %d samples", seed, compactionCount, sampleCount)
 		}
 	}
@@ -89,7 +93,8 @@ func TestOnlyAStalledStandbyThatFillsTheDatabaseBlocks(t *testing.T) {
 		usage := Usage{Revision: 9, Limit: 5, SizeBytes: 80, MaxBytes: 100, RetainedBytes: 30}
 		isBlockedAtOnce := policy.IsBlockedByStandby(start, usage)
 		modify(&usage)
-		if isBlocked := policy.IsBlockedByStandby(start.Add(time.Minute), usage); isBlockedAtOnce || isBlocked != (name == "stalled") {
+		if isBlocked := policy.IsBlockedByStandby(start.Add(time.Minute), usage); isBlockedAtOnce ||
+			isBlocked != (name == "stalled") {
 			t.Errorf("%s: blocked at once: %t, and after MinHistory: %t", name, isBlockedAtOnce, isBlocked)
 		}
 	}
@@ -98,7 +103,9 @@ func TestOnlyAStalledStandbyThatFillsTheDatabaseBlocks(t *testing.T) {
 func TestRepeatedSeedCopyIsNoProgress(t *testing.T) {
 	policy := Policy{MinHistory: 3 * time.Second}
 	for second, chunkCount := range []uint64{2, 0, 1, 2} {
-		usage := Usage{Revision: 9, Limit: 5, SizeBytes: 80, MaxBytes: 100, RetainedBytes: 30, StagedChunkCount: chunkCount}
+		usage := Usage{
+			Revision: 9, Limit: 5, SizeBytes: 80, MaxBytes: 100, RetainedBytes: 30, StagedChunkCount: chunkCount,
+		}
 		if isBlocked := policy.IsBlockedByStandby(time.Unix(int64(second), 0), usage); isBlocked != (second == 3) {
 			t.Errorf("blocked after %d s: %t", second, isBlocked)
 		}

@@ -16,7 +16,8 @@ const (
 	// maxStandbyReadWait is how long a read waits for the mirror before it is forwarded instead. A forwarded
 	// read costs about three local ones, so forwarding makes a lag worse if CPU is its cause; see journal/overload.md.
 	maxStandbyReadWait = 300 * time.Millisecond
-	// refusalRetryDelay is the wait before a request that met no primary is routed again, unless the node's role changes sooner.
+	// refusalRetryDelay is the wait before a request that met no primary is routed again, unless the node's role
+	// changes sooner.
 	refusalRetryDelay = 10 * time.Millisecond
 )
 
@@ -34,13 +35,14 @@ const (
 	Confirm
 	// ConfirmAndPassBarrier does both in parallel.
 	ConfirmAndPassBarrier
-	// AwaitRelease waits until Step.Sequence is released, the role changes or Step.Timeout passes.
-	AwaitRelease
-	// Propose commits the request and waits for its release. The driver continues only if it is refused or abandoned.
+	// AwaitVisibility waits until Step.Sequence is visible, the role changes or Step.Timeout passes.
+	AwaitVisibility
+	// Propose commits the request and waits for its visibility. The driver continues only if it is refused or
+	// abandoned.
 	Propose
 	// Forward sends the request to the other cluster. The driver continues only if it is refused or the role changes.
 	Forward
-	// Read answers at the released position of the view that the driver last passed.
+	// Read answers at the visible position of the view that the driver last passed.
 	Read
 	// Fail answers with Step.Error.
 	Fail
@@ -109,7 +111,7 @@ func (a *Attempt) BeginRead(v *state.View, isRecovering, canStandbyRead bool) St
 	switch {
 	case isUsable && v.Control.IsOutdated():
 		return Step{Action: Retry, Timeout: refusalRetryDelay}
-	case isUsable && a.Request.Monotonic && v.GetReleased().Revision >= a.Request.Floor && !isRecovering:
+	case isUsable && a.Request.Monotonic && v.GetVisible().Revision >= a.Request.Floor && !isRecovering:
 		return Step{Action: Read}
 	case v.IsAuthoritative():
 		return a.enterStage(stagePrimaryBarrier, PassBarrier)
@@ -126,7 +128,8 @@ func (a *Attempt) enterStage(next stage, action Action) Step {
 	return Step{Action: action}
 }
 
-// routeToPrimary handles a request that this cluster cannot execute. A request crosses between the clusters at most once.
+// routeToPrimary handles a request that this cluster cannot execute. A request crosses between the clusters at most
+// once.
 func (a *Attempt) routeToPrimary() Step {
 	v, isLocal := a.view, a.SenderEpoch == LocalOrigin
 	switch epoch := v.Control.Configuration.Epoch; {
@@ -136,11 +139,12 @@ func (a *Attempt) routeToPrimary() Step {
 	case isLocal && v.Control.Link.State != replication.LinkNone:
 		return a.enterStage(stageExecution, Forward)
 	case isLocal && v.Control.Phase == replication.PhaseFenced:
-		return newFailure(kv.NewError(kv.CodeUnavailable, "cluster %s is fenced: another cluster holds a newer copy of its keyspace", v.Name))
+		return newFailure(kv.NewError(kv.CodeUnavailable,
+			"cluster %s is fenced: another cluster holds a newer copy of its keyspace", v.Name))
 	case !isLocal && (epoch >= a.SenderEpoch || !v.IsReady() || v.IsSuperseded()):
 		return newFailure(kv.NewError(kv.CodeRefused, "cluster %s is not the primary at epoch %d", v.Name, epoch))
 	}
-	// This is an unproven primary without a link, or the sender has sealed and its epoch change is on the way here.
+	// This is an unverified primary without a link, or the sender has sealed and its epoch change is on the way here.
 	return Step{Action: Retry}
 }
 
@@ -152,7 +156,7 @@ func (a *Attempt) Continue(outcome Outcome) Step {
 	switch {
 	case a.stage == stagePrimaryBarrier && latest.IsAuthoritative():
 		if a.Request.Floor > latest.Position.Revision {
-			return newFailure(state.NewFloorError(latest.Name, a.Request.Floor, latest.Position.Revision))
+			return newFailure(state.NewMinRevisionError(latest.Name, a.Request.Floor, latest.Position.Revision))
 		}
 		return Step{Action: Read}
 	case outcome.HasRoleChanged || a.stage == stageExecution || a.stage == stagePrimaryBarrier:
@@ -162,7 +166,8 @@ func (a *Attempt) Continue(outcome Outcome) Step {
 	case a.stage == stageRelease:
 		return a.readIfCurrent(latest)
 	}
-	if a.confirmation = cmp.Or(a.confirmation, outcome.Confirmation); a.confirmation == nil {
+	a.confirmation = cmp.Or(a.confirmation, outcome.Confirmation)
+	if a.confirmation == nil {
 		return a.abandonLocalRead()
 	}
 	if a.stage == stageConfirmation && !a.view.IsSoleAuthority(a.confirmation) {
@@ -173,26 +178,27 @@ func (a *Attempt) Continue(outcome Outcome) Step {
 
 func (a *Attempt) awaitConfirmedSequence(latest *state.View) Step {
 	var canAnswer bool
-	if a.sequence, canAnswer = latest.GetReadSequence(a.confirmation); !canAnswer {
+	a.sequence, canAnswer = latest.GetReadSequence(a.confirmation)
+	if !canAnswer {
 		return a.abandonLocalRead()
 	}
-	if latest.GetReleased().Sequence >= a.sequence {
+	if latest.GetVisible().Sequence >= a.sequence {
 		return a.readIfCurrent(latest)
 	}
 	a.stage = stageRelease
 	if a.view.IsPrimary() {
 		// A primary has nowhere to forward the read to.
-		return Step{Action: AwaitRelease, Sequence: a.sequence}
+		return Step{Action: AwaitVisibility, Sequence: a.sequence}
 	}
-	return Step{Action: AwaitRelease, Sequence: a.sequence, Timeout: maxStandbyReadWait}
+	return Step{Action: AwaitVisibility, Sequence: a.sequence, Timeout: maxStandbyReadWait}
 }
 
 func (a *Attempt) readIfCurrent(latest *state.View) Step {
-	if latest.GetReleased().Sequence >= a.sequence && a.Request.Floor > latest.Position.Revision {
+	if latest.GetVisible().Sequence >= a.sequence && a.Request.Floor > latest.Position.Revision {
 		// This copy is current, so a retry here would only hold the request's slot.
-		return newFailure(state.NewFloorError(latest.Name, a.Request.Floor, latest.Position.Revision))
+		return newFailure(state.NewMinRevisionError(latest.Name, a.Request.Floor, latest.Position.Revision))
 	}
-	if released := latest.GetReleased(); released.Sequence < a.sequence || released.Revision < a.Request.Floor {
+	if visible := latest.GetVisible(); visible.Sequence < a.sequence || visible.Revision < a.Request.Floor {
 		return a.abandonLocalRead()
 	}
 	return Step{Action: Read}
@@ -214,20 +220,24 @@ func CheckForward(v *state.View, request *replication.ForwardRequest) *kv.Error 
 		return kv.NewError(kv.CodeInvalidRequest, "a forwarded request needs a request and the sender's epoch")
 	case v.Control.Link.Keyspace != request.Keyspace:
 		// The sender retries through the relay that its probes prefer.
-		return kv.NewError(kv.CodeRefused, "cluster %s holds keyspace %d, but the forwarded request is for keyspace %d", v.Name, v.Control.Link.Keyspace, request.Keyspace)
+		return kv.NewError(kv.CodeRefused, "cluster %s holds keyspace %d, but the forwarded request is for keyspace %d",
+			v.Name, v.Control.Link.Keyspace, request.Keyspace)
 	}
 	return nil
 }
 
 // NewForward returns what a node at v sends to the other cluster for request.
 func NewForward(v *state.View, request *kv.Request) *replication.ForwardRequest {
-	return &replication.ForwardRequest{Epoch: v.Control.Configuration.Epoch, Request: request, Keyspace: v.Control.Link.Keyspace}
+	return &replication.ForwardRequest{
+		Epoch: v.Control.Configuration.Epoch, Request: request, Keyspace: v.Control.Link.Keyspace,
+	}
 }
 
 // NeedsCloseStandby reports whether command may be proposed only after a confirmation that satisfies IsStandbyClose.
 func NeedsCloseStandby(v *state.View, command *replication.Command) bool {
 	transition := command.Transition
-	return transition != nil && transition.Kind == replication.Promote && v.Control.Configuration.Epoch < transition.To.Epoch
+	return transition != nil && transition.Kind == replication.Promote &&
+		v.Control.Configuration.Epoch < transition.To.Epoch
 }
 
 // IsStandbyClose reports whether the cluster that sent confirmation holds everything in v.

@@ -13,7 +13,8 @@ const (
 	// maxLeaderlessTime rides out most elections without telling clients to leave.
 	maxLeaderlessTime = 400 * time.Millisecond
 	// MaxLag and maxContactAge stop a node that depends on the other cluster from serving. It resumes below resumeLag.
-	// A lag with contact means a busy primary, which the standby's clients would only make busier, so it is borne for longer.
+	// A lag with contact means a busy primary, which the standby's clients would only make busier, so it is borne for
+	// longer.
 	MaxLag        = time.Second
 	maxContactAge = 500 * time.Millisecond
 	resumeLag     = 250 * time.Millisecond
@@ -74,7 +75,8 @@ func (h *Health) Check(now time.Time, v *state.View, node Condition) Verdict {
 	if v.Control.Link.State == replication.LinkNone || h.contactAt.IsZero() {
 		h.contactAt = now
 	}
-	if h.noContactCheckCount++; !node.HasLeader || h.contactAt.Equal(now) {
+	h.noContactCheckCount++
+	if !node.HasLeader || h.contactAt.Equal(now) {
 		h.noContactCheckCount = 0
 	}
 	own, peer := v.Position.Sequence, v.GetPeerPosition().Sequence
@@ -92,11 +94,14 @@ func (h *Health) Check(now time.Time, v *state.View, node Condition) Verdict {
 	if h.isServing {
 		lagLimit, stall, contactAge = stallLimit, min(stall, node.BulkAge), min(contactAge, node.BulkAge)
 	}
-	isCurrent := v.IsAuthoritative() || v.SharesStream(&v.Peer.Confirmation) && stall < lagLimit && contactAge < contactLimit
-	h.isServing = v.IsReady() && !v.Control.IsOutdated() && isCurrent && !node.IsBehind && !node.IsDiskStalled && !node.IsDegraded && now.Sub(h.leaderSeenAt) < maxLeaderlessTime
+	isCurrent := v.IsAuthoritative() || v.SharesStream(&v.Peer.Confirmation) && stall < lagLimit &&
+		contactAge < contactLimit
+	h.isServing = v.IsReady() && !v.Control.IsOutdated() && isCurrent && !node.IsBehind && !node.IsDiskStalled &&
+		!node.IsDegraded && now.Sub(h.leaderSeenAt) < maxLeaderlessTime
 	return Verdict{
-		IsServing:      h.isServing,
-		IsDisconnected: !isCurrent && (h.noContactCheckCount >= disconnectedCheckCount || node.HasLeader && !node.IsBehind && stall >= stallLimit),
+		IsServing: h.isServing,
+		IsDisconnected: !isCurrent && (h.noContactCheckCount >= disconnectedCheckCount ||
+			node.HasLeader && !node.IsBehind && stall >= stallLimit),
 		CanStandbyRead: node.HasLeader && !node.IsBehind && lag < maxStandbyReadWait,
 	}
 }
@@ -115,7 +120,7 @@ func (h *Health) GetContactAge(now time.Time) time.Duration {
 // FillStatus sets the fields of status that follow from v and h.
 func (h *Health) FillStatus(now time.Time, v *state.View, status *replication.Status) {
 	status.Cluster, status.Control, status.Position, status.Digest = v.Name, v.Control, v.Position, v.Digest
-	status.Released, status.Acknowledged, status.Compaction = v.GetReleased(), v.GetPeerPosition(), v.GetCompaction()
+	status.Visible, status.Acknowledged, status.Compaction = v.GetVisible(), v.GetPeerPosition(), v.GetCompaction()
 	status.Serving, status.Lag, status.PeerContactAge = h.isServing, h.GetLag(now), h.GetContactAge(now)
 	status.RetainedBytes, status.LockDelay = v.RetainedBytes, v.Control.GetRemainingLockDelay(v.LeaseClock)
 	if v.PinnedSeed != nil {

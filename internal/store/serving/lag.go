@@ -27,7 +27,9 @@ func (t *lagTracker) recordSample(now time.Time, head, tail replication.Sequence
 		return
 	}
 	// A restore of the leading cluster lowers head.
-	t.samples = slices.DeleteFunc(t.samples, func(sample lagSample) bool { return sample.head <= tail || sample.head > head })
+	t.samples = slices.DeleteFunc(t.samples, func(sample lagSample) bool {
+		return sample.head <= tail || sample.head > head
+	})
 	if last := len(t.samples) - 1; last >= 0 && t.samples[last].head == head {
 		return
 	}

@@ -17,8 +17,10 @@ func TestLagStaysAccurateThroughALongBacklog(t *testing.T) {
 		now = now.Add(CheckInterval)
 		tracker.recordSample(now, head, tail)
 		expected := time.Duration(head-tail-1) * CheckInterval
-		if lag := tracker.getLag(now); lag < expected || lag > expected+tolerance || len(tracker.samples) > maxLagSampleCount {
-			t.Fatalf("at sequences %d and %d the lag is %v with %d samples, expected %v", head, tail, lag, len(tracker.samples), expected)
+		if lag := tracker.getLag(now); lag < expected || lag > expected+tolerance ||
+			len(tracker.samples) > maxLagSampleCount {
+			t.Fatalf("at sequences %d and %d the lag is %v with %d samples, expected %v", head, tail, lag,
+				len(tracker.samples), expected)
 		}
 		if head > stalledCount {
 			tail += catchUpFactor

@@ -12,16 +12,20 @@ import (
 const ReproposeDelay = 300 * time.Millisecond
 
 // ReadChangePages returns the first batch that request asks for, with the others in its Following.
-func ReadChangePages(v *state.View, request replication.ReadChangesRequest, pageBytes int) (*replication.ChangeBatch, error) {
+func ReadChangePages(
+	v *state.View, request replication.ReadChangesRequest, pageBytes int,
+) (*replication.ChangeBatch, error) {
 	if request.Bridge != "" && v.Position.Sequence > 0 {
-		// A bridge that was held skips what the standby has, except the last change, whose acknowledgement it then repeats to every node.
+		// A bridge that was held skips what the standby has, except the last change, whose acknowledgement it then
+		// repeats to every node.
 		request.After = max(request.After, min(v.GetPeerPosition().Sequence, v.Position.Sequence-1))
 	}
 	first, err := v.ReadChanges(&request, pageBytes)
 	if err != nil {
 		return nil, err
 	}
-	for last := first; len(last.Changes) > 0 && len(first.Following) < int(min(request.ExtraPageCount, replication.MaxExtraPageCount)); {
+	for last := first; len(last.Changes) > 0 &&
+		len(first.Following) < int(min(request.ExtraPageCount, replication.MaxExtraPageCount)); {
 		request.After = last.Changes[len(last.Changes)-1].Position.Sequence
 		if last, err = v.ReadChanges(&request, pageBytes); err != nil {
 			return nil, err
@@ -50,9 +54,12 @@ func HoldsBatch(v *state.View, batch *replication.ChangeBatch) bool {
 
 // SelectChanges returns the changes of batch that the node should propose in Raft's term, or nil if there are none.
 // hasGap means that an earlier batch is missing. batch must not satisfy HoldsBatch.
-func (i *Intake) SelectChanges(now time.Time, v *state.View, term uint64, batch *replication.ChangeBatch) (selected *replication.ChangeBatch, hasGap bool, err error) {
+func (i *Intake) SelectChanges(
+	now time.Time, v *state.View, term uint64, batch *replication.ChangeBatch,
+) (selected *replication.ChangeBatch, hasGap bool, err error) {
 	if v.Control.IsPrimary(v.Name) {
-		return nil, false, kv.NewError(kv.CodeRefused, "cluster %s is the primary at epoch %d and accepts no changes", v.Name, v.Control.Configuration.Epoch)
+		return nil, false, kv.NewError(kv.CodeRefused, "cluster %s is the primary at epoch %d and accepts no changes",
+			v.Name, v.Control.Configuration.Epoch)
 	}
 	position := v.Position.Sequence
 	if position > i.applied || position >= i.proposed {
@@ -66,7 +73,10 @@ func (i *Intake) SelectChanges(now time.Time, v *state.View, term uint64, batch 
 		return nil, true, nil
 	}
 	if proposedCount := i.proposed + 1 - first; proposedCount < replication.Sequence(len(batch.Changes)) {
-		selected = &replication.ChangeBatch{SeedID: batch.SeedID, Changes: batch.Changes[proposedCount:], Previous: batch.GetPrevious(int(proposedCount)), NextGap: batch.NextGap}
+		selected = &replication.ChangeBatch{
+			SeedID: batch.SeedID, Changes: batch.Changes[proposedCount:],
+			Previous: batch.GetPrevious(int(proposedCount)), NextGap: batch.NextGap,
+		}
 	}
 	return selected, false, nil
 }
@@ -79,23 +89,25 @@ func (i *Intake) RecordProposal(selected *replication.ChangeBatch) {
 // maxUnloggedRoundCount is for how many rounds a follower in async mode leaves a pending acknowledgement to the leader.
 const maxUnloggedRoundCount = 2
 
-// AcknowledgementLogger decides, once per round, whether a node logs the other cluster's position. The zero value is ready to use.
+// AcknowledgementLogger decides, once per round, whether a node logs the other cluster's position. The zero value is
+// ready to use.
 type AcknowledgementLogger struct {
 	// unloggedRoundCount counts the rounds with a pending acknowledgement in which the log stayed at logged.
 	logged             replication.Position
 	unloggedRoundCount int
 }
 
-// GetAcknowledgementToLog returns the other cluster's position if the node should log it, which ends the retention of changes up to it.
-// In sync mode every node does: if the link is cut, only one may have heard of a write that it then
-// acknowledged, and the others' watches must not wait for the recovery to show it.
-// In async mode a follower does only if the leader, which the bridges may not reach, does not.
+// GetAcknowledgementToLog returns the other cluster's position if the node should log it, which ends the retention of
+// changes up to it. In sync mode every node does: if the link is cut, only one may have heard of a write that it then
+// acknowledged, and the others' watches must not wait for the recovery to show it. In async mode a follower does only
+// if the leader, which the bridges may not reach, does not.
 func (l *AcknowledgementLogger) GetAcknowledgementToLog(v *state.View, isLeader bool) *replication.Acknowledgement {
 	pending := v.GetPendingAcknowledgement()
-	if l.unloggedRoundCount++; pending == nil || v.Local.Acknowledged != l.logged {
+	l.unloggedRoundCount++
+	if pending == nil || v.Local.Acknowledged != l.logged {
 		*l = AcknowledgementLogger{logged: v.Local.Acknowledged}
 	}
-	if !v.Local.Gated && !isLeader && l.unloggedRoundCount <= maxUnloggedRoundCount {
+	if !v.Local.NeedsAcknowledgement && !isLeader && l.unloggedRoundCount <= maxUnloggedRoundCount {
 		return nil
 	}
 	return pending

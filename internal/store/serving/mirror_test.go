@@ -9,17 +9,21 @@ import (
 
 func TestFollowerLogsAnAcknowledgementOnlyIfTheLeaderDoesNot(t *testing.T) {
 	v := &state.View{
-		Control: replication.Control{Phase: replication.PhaseReady, Link: replication.Link{State: replication.LinkSeeding, SeedID: 1}},
-		Peer:    state.PeerState{Acknowledgement: replication.Acknowledgement{SeedID: 1}},
+		Control: replication.Control{
+			Phase: replication.PhaseReady, Link: replication.Link{State: replication.LinkSeeding, SeedID: 1},
+		},
+		Peer: state.PeerState{Acknowledgement: replication.Acknowledgement{SeedID: 1}},
 	}
 	var logger AcknowledgementLogger
 	for round := range 10 {
-		if v.Local.Acknowledged.Sequence++; logger.GetAcknowledgementToLog(v, false) != nil {
+		v.Local.Acknowledged.Sequence++
+		if logger.GetAcknowledgementToLog(v, false) != nil {
 			t.Fatalf("the follower logs in round %d, although the log advances", round)
 		}
 	}
 	for round := range maxUnloggedRoundCount + 1 {
-		if isLogged, expected := logger.GetAcknowledgementToLog(v, false) != nil, round == maxUnloggedRoundCount; isLogged != expected {
+		if isLogged, expected := logger.GetAcknowledgementToLog(v, false) != nil,
+			round == maxUnloggedRoundCount; isLogged != expected {
 			t.Fatalf("in round %d without progress isLogged is %t, expected %t", round, isLogged, expected)
 		}
 	}

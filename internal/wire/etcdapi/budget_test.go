@@ -39,13 +39,17 @@ type budgetFixture struct {
 
 func serveWithBudget(t *testing.T, service kv.Service) budgetFixture {
 	listener, budgets := listenOnLoopback(t), budget.NewSet(budget.Limits{poolBytes, poolBytes, poolBytes})
-	backend := wireserver.Backend{Budgets: budgets, RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, service, newMember()) }}
+	backend := wireserver.Backend{Budgets: budgets, RegisterGRPC: func(server grpc.ServiceRegistrar) {
+		etcdapi.Register(server, service, newMember())
+	}}
 	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
 	return budgetFixture{connectClient(t, listener.Addr().String()), budgets.Clients}
 }
 
 func connectClient(t *testing.T, address string, options ...grpc.DialOption) *fixture {
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{address}, Logger: zap.NewNop(), DialOptions: options})
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{address}, Logger: zap.NewNop(), DialOptions: options,
+	})
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return &fixture{Client: client, t: t, ctx: newContext(t)}
@@ -67,25 +71,33 @@ func (c stallingConnection) Read(buffer []byte) (int, error) {
 
 func (f budgetFixture) connectStalled() *fixture {
 	var isStalled atomic.Bool
-	stalled := connectClient(f.t, f.Endpoints()[0], grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		return stallingConnection{conn, &isStalled}, err
-	}))
+	stalled := connectClient(f.t, f.Endpoints()[0],
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			return stallingConnection{conn, &isStalled}, err
+		}))
 	stalled.get("absent")
 	isStalled.Store(true)
 	return stalled
 }
 
 func (f budgetFixture) waitUntilUnused() {
-	testsupport.WaitUntil(f.t, testTimeout, "the budget is unused", func() bool { return f.budget.GetUsage().Used == budget.Limits{} })
+	testsupport.WaitUntil(f.t, testTimeout, "the budget is unused", func() bool {
+		return f.budget.GetUsage().Used == budget.Limits{}
+	})
 }
 
 func TestClientsThatNeverReadAreBoundedAndEvicted(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	for kind, startCall := range map[budget.Kind]func(*fixture){
 		budget.Replies: func(stalled *fixture) { _, _ = stalled.Get(stalled.ctx, "key") },
 		budget.Updates: func(stalled *fixture) {
 			if stream, err := pb.NewWatchClient(stalled.ActiveConnection()).Watch(stalled.ctx); err == nil {
-				_ = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key"), StartRevision: 1}}})
+				_ = stream.Send(&pb.WatchRequest{
+					RequestUnion: &pb.WatchRequest_CreateRequest{
+						CreateRequest: &pb.WatchCreateRequest{Key: []byte("key"), StartRevision: 1},
+					},
+				})
 			}
 		},
 	} {
@@ -138,7 +150,8 @@ func TestClientThatReadsGetsMoreThanThePool(t *testing.T) {
 			if index%4 == 0 {
 				go cancel()
 			}
-			_, err := f.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision("key0"), "=", 0)).Then(clientv3.OpPut("key0", "")).Else(clientv3.OpGet("key0")).Commit()
+			_, err := f.Txn(ctx).If(clientv3.Compare(clientv3.CreateRevision("key0"), "=",
+				0)).Then(clientv3.OpPut("key0", "")).Else(clientv3.OpGet("key0")).Commit()
 			if err == nil {
 				_, err = f.Get(ctx, "key1")
 			}
@@ -251,7 +264,8 @@ func TestRefusedWatchLeavesTheOthersOfItsStream(t *testing.T) {
 	if response := <-existing; len(response.Events) != 1 || response.Events[0].Kv.ModRevision != revision {
 		t.Fatalf("the existing watch got %v and %v; expected revision %d", response.Events, response.Err(), revision)
 	}
-	if response := <-f.Watch(f.ctx, "refused-early"); response.Err() == nil || !strings.Contains(response.Err().Error(), errWatchLimit.Message) {
+	if response := <-f.Watch(f.ctx, "refused-early"); response.Err() == nil ||
+		!strings.Contains(response.Err().Error(), errWatchLimit.Message) {
 		t.Fatalf("the refused watch got %v; expected %v", response.Err(), errWatchLimit)
 	}
 }

@@ -24,7 +24,9 @@ func TestDegradedServerResetsOnlyClientv3AndNoWriteIsRepeated(t *testing.T) {
 	isDegraded := func() bool { return service.blockedWriteCount.Load() >= 2 }
 	runUntilCleanup(t, func(ctx context.Context) error {
 		// Reads of the server's own succeed, as on a slow link.
-		table.Run(ctx, etcdconn.Health{Service: service.Service, IsServing: func() bool { return !isDegraded() }, IsDegraded: isDegraded})
+		table.Run(ctx, etcdconn.Health{Service: service.Service, IsServing: func() bool {
+			return !isDegraded()
+		}, IsDegraded: isDegraded})
 		return nil
 	})
 	client, err := clientv3.New(clientv3.Config{Endpoints: []string{degradedAddress}, Logger: zap.NewNop()})
@@ -34,7 +36,8 @@ func TestDegradedServerResetsOnlyClientv3AndNoWriteIsRepeated(t *testing.T) {
 	service.isIsolated.Store(true)
 	var calls sync.WaitGroup
 	calls.Go(func() {
-		if _, err := npmClient.Put(f.ctx, &pb.PutRequest{Key: []byte("k")}); status.Code(err) != codes.FailedPrecondition {
+		if _, err := npmClient.Put(f.ctx,
+			&pb.PutRequest{Key: []byte("k")}); status.Code(err) != codes.FailedPrecondition {
 			t.Errorf("the put of npm ended with %v, expected FailedPrecondition", err)
 		}
 	})

@@ -41,7 +41,8 @@ var errNotServing = status.Error(codes.Unavailable, "cutover: this server is cut
 // errStopping has the same effect as errNotServing.
 var errStopping = status.Error(codes.Unavailable, "cutover: this server is stopping; reconnect to another")
 
-var errUnknownMembers = status.Error(codes.FailedPrecondition, "cutover: this node cannot list members, because it was started without --etcd-endpoints")
+var errUnknownMembers = status.Error(codes.FailedPrecondition,
+	"cutover: this node cannot list members, because it was started without --etcd-endpoints")
 
 // lockDelayError has a code that no stock client repeats, and that npm counts as no failure of the host.
 type lockDelayError string

@@ -21,9 +21,10 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// See journal/bug-full-node-ends-established-watches.md.
+// See journal/bugs/bug-full-node-ends-established-watches.md.
 
-// fullNode refuses watches as watch.Hub does in TestFullNodeRefusesOnlyNewWatches. Reaching the real limit takes gigabytes.
+// fullNode refuses watches as watch.Hub does in TestFullNodeRefusesOnlyNewWatches. Reaching the real limit takes
+// gigabytes.
 type fullNode struct {
 	kv.Service
 	isFull, isReserveFull atomic.Bool
@@ -112,7 +113,9 @@ func TestKnownIssueFutureWatchGetsNoReserve(t *testing.T) {
 	defer library.Close()
 	future, err := library.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{StartRevision: 3})
 	testsupport.RequireNoError(t, err)
-	testsupport.WaitUntil(t, testTimeout, "the node has accepted the future watch", func() bool { return node.acceptedCount.Load() > 0 })
+	testsupport.WaitUntil(t, testTimeout, "the node has accepted the future watch", func() bool {
+		return node.acceptedCount.Load() > 0
+	})
 	current, err := library.Watch(ctx, kv.SingleKey("key"), client.WatchOptions{})
 	testsupport.RequireNoError(t, err)
 	testsupport.RequireNoError(t, current.WaitCaughtUp(ctx))
@@ -126,7 +129,9 @@ func TestKnownIssueFutureWatchGetsNoReserve(t *testing.T) {
 	_, err = current.Next(ctx)
 	testsupport.RequireNoError(t, err)
 	_, err = future.Next(ctx)
-	testsupport.ExpectFailure(t, "bug-full-node-ends-established-watches", err != nil && kv.ConvertError(err).Code == kv.CodeLimitExceeded, "an accepted watch from a future revision ends with CodeLimitExceeded")
+	testsupport.ExpectFailure(t, "bug-full-node-ends-established-watches", err != nil &&
+		kv.ConvertError(err).Code == kv.CodeLimitExceeded,
+		"an accepted watch from a future revision ends with CodeLimitExceeded")
 }
 
 func TestKnownIssueReconnectedStockWatchGetsNoReserve(t *testing.T) {
@@ -142,7 +147,8 @@ func TestKnownIssueReconnectedStockWatchGetsNoReserve(t *testing.T) {
 	f.put("key", "after")
 	response, isOpen := <-watch
 	testsupport.RequireNoError(t, f.ctx.Err())
-	testsupport.ExpectFailure(t, "bug-full-node-ends-established-watches", response.Canceled || !isOpen, "an established stock watch ends at its reconnection")
+	testsupport.ExpectFailure(t, "bug-full-node-ends-established-watches", response.Canceled ||
+		!isOpen, "an established stock watch ends at its reconnection")
 }
 
 func TestGatewayWatchEndsAsCompactedWhenTheReserveIsFull(t *testing.T) {

@@ -37,7 +37,9 @@ func TestOpenConnectionFollowsNewGroupRules(t *testing.T) {
 		return nil
 	})
 	backend := wireserver.Backend{
-		EtcdClients: table, RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, service, newMember()) },
+		EtcdClients: table, RegisterGRPC: func(server grpc.ServiceRegistrar) {
+			etcdapi.Register(server, service, newMember())
+		},
 	}
 	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
 	f := connectClient(t, listener.Addr().String())
@@ -52,7 +54,9 @@ func TestOpenConnectionFollowsNewGroupRules(t *testing.T) {
 
 func TestOnlyAClientCertificateSelectsAGroupByName(t *testing.T) {
 	rules := &etcdconn.Rules{Groups: []kv.EtcdGroup{{Group: "billing", Identities: []string{"payments"}}}}
-	for identity, expected := range map[string]string{"client/eu/payments": "billing", "operator/payments": "", "": ""} {
+	for identity, expected := range map[string]string{
+		"client/eu/payments": "billing", "operator/payments": "", "": "",
+	} {
 		caller := etcdconn.Caller{Identity: identity, Address: "10.0.0.1:5"}
 		requireEqual(t, "group of "+identity, caller.FindGroup(rules), expected)
 	}

@@ -68,7 +68,8 @@ func startNode(t *testing.T) *store.Node {
 	listener := listenOnLoopback(t)
 	node, err := store.Open(store.Config{
 		Cluster: "source", Name: "n1", Peers: []consensus.Peer{{Name: "n1", Address: listener.Addr().String()}},
-		PeerListener: listener, DialPeer: network.NewDialer(network.ClassPeer), Disk: disk, Logger: slog.New(slog.DiscardHandler),
+		PeerListener: listener, DialPeer: network.NewDialer(network.ClassPeer), Disk: disk,
+		Logger: slog.New(slog.DiscardHandler),
 	})
 	testsupport.RequireNoError(t, err)
 	runUntilCleanup(t, node.Run)
@@ -91,15 +92,21 @@ type fixture struct {
 }
 
 func newMember() etcdapi.Member {
-	return etcdapi.Member{Cluster: "source", Name: "n1", GetStatus: func() etcdapi.MemberStatus { return etcdapi.MemberStatus{Leader: "n1", Term: 7} }}
+	return etcdapi.Member{Cluster: "source", Name: "n1", GetStatus: func() etcdapi.MemberStatus {
+		return etcdapi.MemberStatus{Leader: "n1", Term: 7}
+	}}
 }
 
 func serveService(t *testing.T, service kv.Service, member etcdapi.Member) *fixture {
 	listener := listenOnLoopback(t)
 	member.ClientURLs = []string{"http://" + listener.Addr().String()}
-	backend := wireserver.Backend{RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, service, member) }}
+	backend := wireserver.Backend{RegisterGRPC: func(server grpc.ServiceRegistrar) {
+		etcdapi.Register(server, service, member)
+	}}
 	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
-	client, err := clientv3.New(clientv3.Config{Endpoints: member.ClientURLs, RejectOldCluster: true, DialTimeout: testTimeout})
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: member.ClientURLs, RejectOldCluster: true, DialTimeout: testTimeout,
+	})
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return &fixture{Client: client, t: t, ctx: newContext(t)}
@@ -152,14 +159,18 @@ func (w rawWatch) receiveResponse() *pb.WatchResponse {
 
 func (w rawWatch) createWatch(request *pb.WatchCreateRequest) *pb.WatchResponse {
 	w.t.Helper()
-	testsupport.RequireNoError(w.t, w.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
+	testsupport.RequireNoError(w.t,
+		w.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}}))
 	response := w.receiveResponse()
 	requireEqual(w.t, "created", response.Created, true)
 	return response
 }
 
 func (w rawWatch) cancelWatch(id int64) {
-	testsupport.RequireNoError(w.t, w.stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id}}}))
+	testsupport.RequireNoError(w.t,
+		w.stream.Send(&pb.WatchRequest{
+			RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: id}},
+		}))
 }
 
 // connectNpm returns a connection with the user agent of the npm package.

@@ -59,7 +59,8 @@ func (s *server) HashKV(ctx context.Context, request *pb.HashKVRequest) (*pb.Has
 func (s *server) readHashPage(ctx context.Context, page *kv.RangeRequest) (*kv.Response, error) {
 	for {
 		response, err := s.execute(ctx, &kv.Request{Op: kv.Op{Range: new(*page)}, MaxReplyBytes: hashPageBytes})
-		isTooLarge := status.Code(err) == codes.ResourceExhausted && !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
+		isTooLarge := status.Code(err) == codes.ResourceExhausted &&
+			!errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests)
 		if !isTooLarge || page.Limit == 1 {
 			return response, err
 		}

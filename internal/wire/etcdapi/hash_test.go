@@ -32,5 +32,6 @@ func TestHashCoversEveryPageAtOneRevision(t *testing.T) {
 	requireEqual(t, "hash of the same keys", other.hashKeys(common.HashRevision).Hash, common.Hash)
 	f.put("last", "b")
 	other.put("last", "b")
-	requireEqual(t, "whether a difference in the last key is missed", f.hashKeys(0).Hash == other.hashKeys(0).Hash, false)
+	requireEqual(t, "whether a difference in the last key is missed", f.hashKeys(0).Hash == other.hashKeys(0).Hash,
+		false)
 }

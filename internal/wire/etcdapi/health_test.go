@@ -35,7 +35,9 @@ func TestHealthServiceFollowsAnOutage(t *testing.T) {
 
 func TestClientWithCredentialsIsServedWithoutAuthentication(t *testing.T) {
 	f := newFixture(t)
-	client, err := clientv3.New(clientv3.Config{Endpoints: f.Endpoints(), Username: "user", Password: "password", Logger: zap.NewNop()})
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: f.Endpoints(), Username: "user", Password: "password", Logger: zap.NewNop(),
+	})
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	watch := client.Watch(f.ctx, "k")

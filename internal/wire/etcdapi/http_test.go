@@ -63,8 +63,10 @@ func (c httpClient) requireAnswer(path, body string, expectedStatus int, expecte
 	answer, err := io.ReadAll(response.Body)
 	testsupport.RequireNoError(c.t, err)
 	removeSpaces := strings.NewReplacer(" ", "").Replace
-	if response.StatusCode != expectedStatus || !strings.Contains(removeSpaces(string(answer)), removeSpaces(expectedPart)) {
-		c.t.Fatalf("%s gave %d and %.300s, expected %d and %s", path, response.StatusCode, answer, expectedStatus, expectedPart)
+	if response.StatusCode != expectedStatus ||
+		!strings.Contains(removeSpaces(string(answer)), removeSpaces(expectedPart)) {
+		c.t.Fatalf("%s gave %d and %.300s, expected %d and %s", path, response.StatusCode, answer, expectedStatus,
+			expectedPart)
 	}
 }
 
@@ -79,13 +81,15 @@ func TestJSONRequestsHaveEtcdsForms(t *testing.T) {
 		c.requireAnswer("/v3/lease/grant", `{"ID":7,"TTL":60}`, http.StatusOK, `"ID":"7","TTL":"60"`)
 		c.requireAnswer("/v3/lease/keepalive", `{"ID":7}`, http.StatusOK, `"ID":"7","TTL":"60"}}`)
 		c.requireAnswer("/v3/kv/put", `{"key":"aw==","value":"dg==","unknown":1}`, http.StatusOK, `"revision":"2"`)
-		c.requireAnswer("/v3beta/kv/range", `{"key":"aw=="}`, http.StatusOK, `"mod_revision":"2","version":"1","value":"dg=="`)
+		c.requireAnswer("/v3beta/kv/range", `{"key":"aw=="}`, http.StatusOK,
+			`"mod_revision":"2","version":"1","value":"dg=="`)
 		c.requireAnswer("/v3/lock/lock", `{"name":"bA==","lease":7}`, http.StatusOK, `"key":"bC83"`)
 		c.requireAnswer("/v3/kv/put", `{"key":"aw==","lease":8}`, http.StatusNotFound,
 			`"code":5,"message":"etcdserver: requested lease not found"`)
 		c.requireAnswer("/v3/kv/put", `{"key":`, http.StatusBadRequest, `"code":3`)
 		c.requireAnswer("/v3/auth/user/list", `{}`, http.StatusNotImplemented, `"code":12`)
-		c.requireAnswer("/v3/kv/range", `{"key":"aw=="}`, http.StatusForbidden, "Origin", "Origin", "http://page.example")
+		c.requireAnswer("/v3/kv/range", `{"key":"aw=="}`, http.StatusForbidden, "Origin", "Origin",
+			"http://page.example")
 		c.requireAnswer("/v2/keys", "", http.StatusNotFound, "")
 		c.waitUntilUnused()
 	})
@@ -96,8 +100,10 @@ func TestJSONRequestsHaveTheLimitsOfGRPC(t *testing.T) {
 		c.requireAnswer("/v3/kv/put", formatPut(len(largeValue)), http.StatusOK, `"revision":"2"`)
 		c.requireAnswer("/v3/kv/range", `{"key":"aw=="}`, http.StatusOK, `AAAA=="}],"count":"1"`)
 		c.requireAnswer("/v3/kv/put", formatPut(kv.MaxRequestBytes+1), http.StatusBadRequest, "request is too large")
-		c.requireAnswer("/v3/kv/put", formatPut(grpcserver.MaxMessageBytes), http.StatusTooManyRequests, "larger than max")
-		c.requireAnswer("/v3/kv/txn", `{"compare":[`+strings.Repeat("{},", 60_000)+`{}]}`, http.StatusTooManyRequests, "too many requests")
+		c.requireAnswer("/v3/kv/put", formatPut(grpcserver.MaxMessageBytes), http.StatusTooManyRequests,
+			"larger than max")
+		c.requireAnswer("/v3/kv/txn", `{"compare":[`+strings.Repeat("{},", 60_000)+`{}]}`, http.StatusTooManyRequests,
+			"too many requests")
 		c.waitUntilUnused()
 	})
 }
@@ -126,9 +132,12 @@ func TestJSONWatchStreamsItsEventsAndEndsWithItsRequest(t *testing.T) {
 
 func TestHealthFailsWithoutAReadUnlessItIsSerializable(t *testing.T) {
 	runForHTTPVersions(t, func(*testing.T) kv.Service {
-		return &failingService{getError: func(context.Context) error { return kv.NewError(kv.CodeUnavailable, "no quorum") }}
+		return &failingService{getError: func(context.Context) error {
+			return kv.NewError(kv.CodeUnavailable, "no quorum")
+		}}
 	}, func(_ *testing.T, c httpClient) {
-		c.requireAnswer("/health", "", http.StatusServiceUnavailable, `"health":"false","reason":"RANGE ERROR:cutover: no quorum"`)
+		c.requireAnswer("/health", "", http.StatusServiceUnavailable,
+			`"health":"false","reason":"RANGE ERROR:cutover: no quorum"`)
 		c.requireAnswer("/health?serializable=true", "", http.StatusOK, `"health":"true"`)
 	})
 }
@@ -143,7 +152,8 @@ func TestHTTPClientThatNeverReadsIsChargedAndEvicted(t *testing.T) {
 	conn, err := net.Dial("tcp", f.Endpoints()[0])
 	testsupport.RequireNoError(t, err)
 	defer conn.Close()
-	request, err := http.NewRequest(http.MethodPost, "http://node/v3/kv/range", strings.NewReader(`{"key":"aw==","range_end":"bA=="}`))
+	request, err := http.NewRequest(http.MethodPost, "http://node/v3/kv/range",
+		strings.NewReader(`{"key":"aw==","range_end":"bA=="}`))
 	testsupport.RequireNoError(t, err)
 	testsupport.RequireNoError(t, request.Write(conn))
 	_, err = bufio.NewReader(conn).ReadString('\n')
@@ -158,6 +168,7 @@ func TestHTTPClientThatNeverReadsIsChargedAndEvicted(t *testing.T) {
 
 func TestGetRequestIsNoGRPCCall(t *testing.T) {
 	runForHTTPVersions(t, newNodeService, func(_ *testing.T, c httpClient) {
-		c.requireAnswer("/etcdserverpb.KV/Put", "", http.StatusNotFound, "not found", "Content-Type", "application/grpc")
+		c.requireAnswer("/etcdserverpb.KV/Put", "", http.StatusNotFound, "not found", "Content-Type",
+			"application/grpc")
 	})
 }

@@ -35,18 +35,27 @@ func TestStreamsThatStallInsideAMessageAreEvicted(t *testing.T) {
 	_ = framer.WriteSettings()
 	for index := range uint32(poolBytes / 4 / sentBytes) {
 		block.Reset()
-		for field := range slices.Chunk([]string{":method", "POST", ":scheme", "http", ":authority", "node", ":path", pb.Watch_Watch_FullMethodName, "content-type", "application/grpc"}, 2) {
+		for field := range slices.Chunk([]string{
+			":method", "POST", ":scheme", "http", ":authority", "node", ":path", pb.Watch_Watch_FullMethodName,
+			"content-type", "application/grpc",
+		}, 2) {
 			_ = encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1]})
 		}
-		_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: 2*index + 1, BlockFragment: block.Bytes(), EndHeaders: true})
+		_ = framer.WriteHeaders(http2.HeadersFrameParam{
+			StreamID: 2*index + 1, BlockFragment: block.Bytes(), EndHeaders: true,
+		})
 		_ = framer.WriteData(2*index+1, false, message)
 	}
 	_, err = output.WriteTo(conn)
 	testsupport.RequireNoError(t, err)
-	testsupport.WaitUntil(t, testTimeout, "the input is charged", func() bool { return f.budget.GetUsage().Used[budget.Requests] > poolBytes/4 })
+	testsupport.WaitUntil(t, testTimeout, "the input is charged", func() bool {
+		return f.budget.GetUsage().Used[budget.Requests] > poolBytes/4
+	})
 	other := f.budget.OpenAccount(func() {})
 	other.Charge(budget.Requests, poolBytes/3)
-	testsupport.WaitUntil(t, testTimeout, "the client is evicted", func() bool { return f.budget.GetUsage().EvictedCount == 1 })
+	testsupport.WaitUntil(t, testTimeout, "the client is evicted", func() bool {
+		return f.budget.GetUsage().EvictedCount == 1
+	})
 	other.Close()
 	f.waitUntilUnused()
 }
@@ -54,11 +63,15 @@ func TestStreamsThatStallInsideAMessageAreEvicted(t *testing.T) {
 func TestMetadataIsChargedWhileItsStreamLasts(t *testing.T) {
 	t.Parallel()
 	f := serveWithBudget(t, startNode(t))
-	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(f.ctx, "first", largeValue, "second", largeValue))
+	ctx, cancel := context.WithCancel(metadata.AppendToOutgoingContext(f.ctx, "first", largeValue, "second",
+		largeValue))
 	defer cancel()
 	stream, err := pb.NewWatchClient(f.ActiveConnection()).Watch(ctx)
 	testsupport.RequireNoError(t, err)
-	testsupport.RequireNoError(t, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}}}))
+	testsupport.RequireNoError(t,
+		stream.Send(&pb.WatchRequest{
+			RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("key")}},
+		}))
 	_, err = stream.Recv()
 	testsupport.RequireNoError(t, err)
 	if used := f.budget.GetUsage().Used[budget.Requests]; used < int64(len(largeValue)) {
@@ -71,8 +84,11 @@ func TestMetadataIsChargedWhileItsStreamLasts(t *testing.T) {
 func TestRequestIsNotDecodedWithoutRoomForItsStructs(t *testing.T) {
 	t.Parallel()
 	f := serveWithBudget(t, startNode(t))
-	for compareCount, expected := range map[int]error{1000: rpctypes.ErrGRPCTooManyOps, 500_000: rpctypes.ErrGRPCRequestTooManyRequests} {
-		_, err := pb.NewKVClient(f.ActiveConnection()).Txn(f.ctx, &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{{}}, compareCount)})
+	for compareCount, expected := range map[int]error{
+		1000: rpctypes.ErrGRPCTooManyOps, 500_000: rpctypes.ErrGRPCRequestTooManyRequests,
+	} {
+		_, err := pb.NewKVClient(f.ActiveConnection()).Txn(f.ctx,
+			&pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{{}}, compareCount)})
 		requireEqual(t, "error", status.Convert(err).Message(), status.Convert(expected).Message())
 	}
 	f.waitUntilUnused()

@@ -123,7 +123,9 @@ func (s *server) serveKeepalives(stream pb.Lease_LeaseKeepAliveServer) error {
 }
 
 // receiveKeepalives closes queue when the client half-closes, and calls fail on any other error.
-func receiveKeepalives(ctx context.Context, fail context.CancelCauseFunc, stream pb.Lease_LeaseKeepAliveServer, queue chan<- kv.LeaseID) {
+func receiveKeepalives(
+	ctx context.Context, fail context.CancelCauseFunc, stream pb.Lease_LeaseKeepAliveServer, queue chan<- kv.LeaseID,
+) {
 	for {
 		request, err := stream.Recv()
 		switch {
@@ -139,7 +141,9 @@ func receiveKeepalives(ctx context.Context, fail context.CancelCauseFunc, stream
 	}
 }
 
-func (s *server) startRenewal(ctx context.Context, group *sync.WaitGroup, sequencer *kv.RenewalSequencer, ids []kv.LeaseID) *renewal {
+func (s *server) startRenewal(
+	ctx context.Context, group *sync.WaitGroup, sequencer *kv.RenewalSequencer, ids []kv.LeaseID,
+) *renewal {
 	batch := &renewal{ids: ids, start: time.Now(), done: make(chan struct{})}
 	group.Go(func() {
 		defer close(batch.done)
@@ -156,10 +160,13 @@ func (r *renewal) getDelaySeconds() int64 { return int64(time.Since(r.start) / t
 // isOutdated reports whether a renewed lease may have expired since, so that only another renewal can answer.
 func (r *renewal) isOutdated() bool {
 	delay := r.getDelaySeconds()
-	return r.err == nil && !r.isRepeated && slices.ContainsFunc(r.response.Leases, func(lease kv.Lease) bool { return lease.TTLSeconds > 0 && lease.TTLSeconds <= delay })
+	return r.err == nil && !r.isRepeated && slices.ContainsFunc(r.response.Leases, func(lease kv.Lease) bool {
+		return lease.TTLSeconds > 0 && lease.TTLSeconds <= delay
+	})
 }
 
-// sendKeepaliveResponses subtracts the delay from each TTL, because a client counts the TTL from the arrival of the answer.
+// sendKeepaliveResponses subtracts the delay from each TTL, because a client counts the TTL from the arrival of the
+// answer.
 func (s *server) sendKeepaliveResponses(stream pb.Lease_LeaseKeepAliveServer, batch *renewal) error {
 	if batch.err != nil {
 		return convertError(batch.err)

@@ -42,7 +42,8 @@ func (s *server) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespon
 
 // Compact ignores request.Physical: compaction is visible at once, and memory is freed later.
 func (s *server) Compact(ctx context.Context, request *pb.CompactionRequest) (*pb.CompactionResponse, error) {
-	response, err := s.execute(ctx, &kv.Request{Compact: &kv.CompactRequest{Revision: kv.Revision(request.GetRevision())}})
+	response, err := s.execute(ctx,
+		&kv.Request{Compact: &kv.CompactRequest{Revision: kv.Revision(request.GetRevision())}})
 	if err != nil {
 		return nil, err
 	}

@@ -52,7 +52,8 @@ func TestPutRangeDelete(t *testing.T) {
 		requireEqual(t, "pairs", formatPairs(response.Kvs), expected)
 		requireEqual(t, "header revision", response.Header.Revision, 5)
 	}
-	if page := f.get("", clientv3.WithPrefix(), clientv3.WithLimit(2)); len(page.Kvs) != 2 || !page.More || page.Count != 3 {
+	if page := f.get("", clientv3.WithPrefix(), clientv3.WithLimit(2)); len(page.Kvs) != 2 || !page.More ||
+		page.Count != 3 {
 		t.Fatalf("page = %v", page)
 	}
 	deleted, err := f.Delete(f.ctx, "a", clientv3.WithRange("c"), clientv3.WithPrevKV())
@@ -68,11 +69,13 @@ func TestNestedTxn(t *testing.T) {
 	f.put("k", "v", clientv3.WithLease(lease))
 	response, err := f.Txn(f.ctx).If(
 		clientv3.Compare(clientv3.Value("k"), "=", "v"), clientv3.Compare(clientv3.Version("k"), "<", 2),
-		clientv3.Compare(clientv3.CreateRevision("k"), ">", 1), clientv3.Compare(clientv3.ModRevision("k").WithPrefix(), "=", 2),
+		clientv3.Compare(clientv3.CreateRevision("k"), ">", 1),
+		clientv3.Compare(clientv3.ModRevision("k").WithPrefix(), "=", 2),
 		clientv3.Compare(clientv3.LeaseValue("k"), "=", lease), clientv3.Compare(clientv3.Version("missing"), "!=", 1),
 	).Then(
 		clientv3.OpGet("k"), clientv3.OpPut("k", "new"),
-		clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Value("k"), "=", "new")}, nil, []clientv3.Op{clientv3.OpGet("k"), clientv3.OpDelete("x")}),
+		clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Value("k"), "=", "new")}, nil,
+			[]clientv3.Op{clientv3.OpGet("k"), clientv3.OpDelete("x")}),
 	).Commit()
 	testsupport.RequireNoError(t, err)
 	requireEqual(t, "succeeded", response.Succeeded, true)
@@ -114,7 +117,8 @@ func TestErrorsAreEtcds(t *testing.T) {
 		rpctypes.ErrCompacted:       clientv3.OpGet("k", clientv3.WithRev(2)),
 		rpctypes.ErrFutureRev:       clientv3.OpGet("k", clientv3.WithRev(4)),
 		rpctypes.ErrTooManyOps:      clientv3.OpTxn(nil, manyOps, nil),
-		rpctypes.ErrDuplicateKey:    clientv3.OpTxn(nil, nil, []clientv3.Op{clientv3.OpPut("k", ""), clientv3.OpDelete("k")}),
+		rpctypes.ErrDuplicateKey: clientv3.OpTxn(nil, nil,
+			[]clientv3.Op{clientv3.OpPut("k", ""), clientv3.OpDelete("k")}),
 	} {
 		_, err := f.Do(f.ctx, op)
 		requireError(t, err, expected)

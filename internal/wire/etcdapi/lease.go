@@ -9,12 +9,14 @@ import (
 )
 
 func (s *server) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
-	response, err := s.execute(ctx, &kv.Request{Grant: &kv.GrantRequest{ID: kv.LeaseID(request.GetID()), TTLSeconds: request.GetTTL()}})
+	response, err := s.execute(ctx,
+		&kv.Request{Grant: &kv.GrantRequest{ID: kv.LeaseID(request.GetID()), TTLSeconds: request.GetTTL()}})
 	if err != nil {
 		return nil, err
 	}
 	lease := response.Leases[0]
-	return &pb.LeaseGrantResponse{Header: s.newHeader(response.Revision), ID: int64(lease.ID), TTL: lease.TTLSeconds}, nil
+	return &pb.LeaseGrantResponse{Header: s.newHeader(response.Revision), ID: int64(lease.ID), TTL: lease.TTLSeconds},
+		nil
 }
 
 func (s *server) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
@@ -26,8 +28,12 @@ func (s *server) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest
 }
 
 // LeaseTimeToLive answers TTL -1, without an error, for a lease that does not exist.
-func (s *server) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
-	response, err := s.execute(ctx, &kv.Request{InspectLease: &kv.InspectLeaseRequest{ID: kv.LeaseID(request.GetID()), WithKeys: request.GetKeys()}})
+func (s *server) LeaseTimeToLive(
+	ctx context.Context, request *pb.LeaseTimeToLiveRequest,
+) (*pb.LeaseTimeToLiveResponse, error) {
+	response, err := s.execute(ctx, &kv.Request{
+		InspectLease: &kv.InspectLeaseRequest{ID: kv.LeaseID(request.GetID()), WithKeys: request.GetKeys()},
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -43,6 +49,8 @@ func (s *server) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb
 	if err != nil {
 		return nil, err
 	}
-	leases := convertSlice(response.Leases, func(lease kv.Lease) *pb.LeaseStatus { return &pb.LeaseStatus{ID: int64(lease.ID)} })
+	leases := convertSlice(response.Leases, func(lease kv.Lease) *pb.LeaseStatus {
+		return &pb.LeaseStatus{ID: int64(lease.ID)}
+	})
 	return &pb.LeaseLeasesResponse{Header: s.newHeader(response.Revision), Leases: leases}, nil
 }

@@ -30,7 +30,8 @@ func TestLeaseCalls(t *testing.T) {
 	requireEqual(t, "renewed TTL", renewed.TTL, 60)
 	inspected, err := f.TimeToLive(f.ctx, id, clientv3.WithAttachedKeys())
 	testsupport.RequireNoError(t, err)
-	if inspected.GrantedTTL != 60 || inspected.TTL <= 0 || inspected.TTL > 60 || fmt.Sprintf("%s", inspected.Keys) != "[k]" {
+	if inspected.GrantedTTL != 60 || inspected.TTL <= 0 || inspected.TTL > 60 ||
+		fmt.Sprintf("%s", inspected.Keys) != "[k]" {
 		t.Fatalf("TimeToLive = %+v", inspected)
 	}
 	listed, err := f.Leases(f.ctx)
@@ -117,11 +118,15 @@ func (b *blockedRenewals) Do(ctx context.Context, request *kv.Request) (*kv.Resp
 
 func TestKeepalivesOverlapAndAreAnsweredInOrderAfterHalfClose(t *testing.T) {
 	t.Parallel()
-	service := &blockedRenewals{Service: startNode(t), started: make(chan kv.RequestID, 3), release: make(chan struct{})}
+	service := &blockedRenewals{
+		Service: startNode(t), started: make(chan kv.RequestID, 3), release: make(chan struct{}),
+	}
 	f := serveService(t, service, newMember())
 	stream, err := pb.NewLeaseClient(f.ActiveConnection()).LeaseKeepAlive(f.ctx)
 	testsupport.RequireNoError(t, err)
-	leases := []kv.Lease{{ID: kv.LeaseID(f.grant(50)), TTLSeconds: 50}, {ID: -1}, {ID: kv.LeaseID(f.grant(60)), TTLSeconds: 60}}
+	leases := []kv.Lease{
+		{ID: kv.LeaseID(f.grant(50)), TTLSeconds: 50}, {ID: -1}, {ID: kv.LeaseID(f.grant(60)), TTLSeconds: 60},
+	}
 	for index, lease := range leases {
 		testsupport.RequireNoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(lease.ID)}))
 		select {
@@ -164,7 +169,9 @@ func TestShortestClientv3LeaseOutlastsAStallOfTwoSeconds(t *testing.T) {
 	var isRenewed bool
 	synctest.Test(t, func(t *testing.T) {
 		renewalInterval := time.Duration(granted.TTL) * time.Second / 3
-		service := &stallingService{ttlSeconds: granted.TTL, stalledUntil: time.Now().Add(renewalInterval + 2500*time.Millisecond)}
+		service := &stallingService{
+			ttlSeconds: granted.TTL, stalledUntil: time.Now().Add(renewalInterval + 2500*time.Millisecond),
+		}
 		renewals, err := connectInMemory(t, service).KeepAlive(t.Context(), 1)
 		testsupport.RequireNoError(t, err)
 		<-renewals

@@ -27,7 +27,8 @@ func (s *lockDelayService) Do(_ context.Context, request *kv.Request) (*kv.Respo
 	if request.Op.Range != nil {
 		return &kv.Response{Result: kv.OpResult{Range: &kv.RangeResponse{}}}, nil
 	}
-	if s.requestCount.Add(1); time.Now().Before(s.delayEnd) {
+	s.requestCount.Add(1)
+	if time.Now().Before(s.delayEnd) {
 		return nil, kv.ErrLockDelay
 	}
 	return &kv.Response{Result: kv.OpResult{Txn: &kv.TxnResponse{}}}, nil
@@ -43,8 +44,10 @@ func TestTransactionWaitsForTheLockDelayUntilItsDeadline(t *testing.T) {
 		requireEqual(t, "status code at the deadline", status.Code(err), codes.FailedPrecondition)
 		_, err = client.Do(t.Context(), writeOps["txn"])
 		testsupport.RequireNoError(t, err)
-		if count, lateness := service.requestCount.Load(), time.Since(service.delayEnd); count > 125 || lateness > time.Second {
-			t.Errorf("the transaction succeeded %s late after %d attempts, expected at most 1s and 125", lateness, count)
+		if count, lateness := service.requestCount.Load(), time.Since(service.delayEnd); count > 125 ||
+			lateness > time.Second {
+			t.Errorf("the transaction succeeded %s late after %d attempts, expected at most 1s and 125", lateness,
+				count)
 		}
 	})
 }
@@ -70,7 +73,9 @@ func TestLockDelayDoesNotHoldACallOnAServerThatStops(t *testing.T) {
 		_, err := f.Do(f.ctx, writeOps["txn"])
 		result <- err
 	}()
-	testsupport.WaitUntil(t, testTimeout, "the transaction arrives", func() bool { return delaying.requestCount.Load() > 0 })
+	testsupport.WaitUntil(t, testTimeout, "the transaction arrives", func() bool {
+		return delaying.requestCount.Load() > 0
+	})
 	f.SetEndpoints(stoppingAddress, otherAddress)
 	table.CloseConnections(f.ctx)
 	testsupport.RequireNoError(t, <-result)
@@ -120,7 +125,9 @@ func TestLockServiceWaitsForTheLockDelay(t *testing.T) {
 		_, err := f.lock(f.ctx, 0)
 		result <- err
 	}()
-	testsupport.WaitUntil(t, testTimeout, "the transaction is repeated", func() bool { return service.refusalCount.Load() > 1 })
+	testsupport.WaitUntil(t, testTimeout, "the transaction is repeated", func() bool {
+		return service.refusalCount.Load() > 1
+	})
 	requireEqual(t, "count of answers during the delay", len(result), 0)
 	service.isOver.Store(true)
 	testsupport.RequireNoError(t, <-result)

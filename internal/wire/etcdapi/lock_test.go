@@ -19,7 +19,8 @@ import (
 )
 
 func (f *fixture) lock(ctx context.Context, lease clientv3.LeaseID) (*v3lockpb.LockResponse, error) {
-	return v3lockpb.NewLockClient(f.ActiveConnection()).Lock(ctx, &v3lockpb.LockRequest{Name: []byte("name"), Lease: int64(lease)})
+	return v3lockpb.NewLockClient(f.ActiveConnection()).Lock(ctx,
+		&v3lockpb.LockRequest{Name: []byte("name"), Lease: int64(lease)})
 }
 
 func (f *fixture) unlock(held *v3lockpb.LockResponse) error {
@@ -56,8 +57,10 @@ func TestLockServiceHasOneHolderAndExcludesAStockMutex(t *testing.T) {
 			if err != nil {
 				return err
 			}
-			if count, previous := holderCount.Add(1), lastRevision.Swap(held.Header.Revision); count != 1 || previous >= held.Header.Revision {
-				return fmt.Errorf("the lock has %d holders at revision %d, after %d", count, held.Header.Revision, previous)
+			if count, previous := holderCount.Add(1), lastRevision.Swap(held.Header.Revision); count != 1 ||
+				previous >= held.Header.Revision {
+				return fmt.Errorf("the lock has %d holders at revision %d, after %d", count, held.Header.Revision,
+					previous)
 			}
 			holderCount.Add(-1)
 			return f.unlock(held)
@@ -119,7 +122,9 @@ func (s delayedCleanup) Do(ctx context.Context, request *kv.Request) (*kv.Respon
 
 func TestCancelledLockDoesNotReleaseWhatItsRepetitionHolds(t *testing.T) {
 	t.Parallel()
-	service := delayedCleanup{startNode(t), make(chan struct{}), make(chan struct{}), make(chan struct{}), make(chan struct{})}
+	service := delayedCleanup{
+		startNode(t), make(chan struct{}), make(chan struct{}), make(chan struct{}), make(chan struct{}),
+	}
 	f := serveService(t, service, newMember())
 	first, err := f.lock(f.ctx, f.grant(60))
 	testsupport.RequireNoError(t, err)
@@ -139,7 +144,8 @@ func TestCancelledLockDoesNotReleaseWhatItsRepetitionHolds(t *testing.T) {
 
 func TestElectionIsObservedThroughProclaimAndResign(t *testing.T) {
 	f := newFixture(t)
-	election, name := v3electionpb.NewElectionClient(f.ActiveConnection()), &v3electionpb.LeaderRequest{Name: []byte("name")}
+	election, name := v3electionpb.NewElectionClient(f.ActiveConnection()),
+		&v3electionpb.LeaderRequest{Name: []byte("name")}
 	_, err := election.Leader(f.ctx, name)
 	requireEqual(t, "error", status.Convert(err).Message(), concurrency.ErrElectionNoLeader.Error())
 	observer, err := election.Observe(f.ctx, name)
@@ -151,7 +157,8 @@ func TestElectionIsObservedThroughProclaimAndResign(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 		current, err := election.Leader(f.ctx, name)
 		testsupport.RequireNoError(t, err)
-		requireEqual(t, "observed and current value", string(observed.Kv.Value)+string(current.Kv.Value), expected+expected)
+		requireEqual(t, "observed and current value", string(observed.Kv.Value)+string(current.Kv.Value),
+			expected+expected)
 	}
 	first, err := f.campaign(f.grant(60), "a")
 	expectValue("a", err)

@@ -20,8 +20,8 @@ const (
 	holdInterval     = 100 * time.Millisecond
 	// longOutageTimeout outlasts a promote, a rollback and an election. See getCallTimeout for the npm package.
 	longOutageTimeout = 2 * time.Second
-	// A lease with a TTL under minLongTTLSeconds has no time to wait for longOutageTimeout. clientv3 renews 0.5 s after a
-	// third of the TTL and takes 0.5 s to reopen a stream, and an outage begins up to 1.5 s after its fault.
+	// A lease with a TTL under minLongTTLSeconds has no time to wait for longOutageTimeout. clientv3 renews 0.5 s after
+	// a third of the TTL and takes 0.5 s to reopen a stream, and an outage begins up to 1.5 s after its fault.
 	minLongTTLSeconds = 8
 	// finalOutageTimeout ends what a client may not repeat or reopen. It outlasts any election or recovery,
 	// after which an error is better than a watch that is silently stale.

@@ -90,7 +90,8 @@ func TestNpmKeepalivesAndCallsLeaveAServerWithAnOutage(t *testing.T) {
 	client, put := pb.NewKVClient(connection), &pb.PutRequest{Key: []byte("k")}
 	stream := openKeepaliveStream(t, connection, f.grant(60))
 	requireEnd := func(name string, err error, expected codes.Code) {
-		if outage := table.GetOutage(); status.Code(err) != expected || outage < 2*time.Second || outage >= 10*time.Second {
+		if outage := table.GetOutage(); status.Code(err) != expected || outage < 2*time.Second ||
+			outage >= 10*time.Second {
 			t.Errorf("%s ended with %v after an outage of %s, expected %s after about 2s", name, err, outage, expected)
 		}
 	}
@@ -105,7 +106,9 @@ func TestNpmKeepalivesAndCallsLeaveAServerWithAnOutage(t *testing.T) {
 		_, err := client.Range(f.ctx, &pb.RangeRequest{Key: put.Key})
 		requireEnd("the read", err, codes.Unavailable)
 	})
-	testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool { return table.GetOutage() >= 500*time.Millisecond })
+	testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool {
+		return table.GetOutage() >= 500*time.Millisecond
+	})
 	calls.Go(func() {
 		_, err := client.Put(f.ctx, put)
 		requireEnd("the held put", err, codes.Unavailable)
@@ -135,14 +138,19 @@ func TestElectionOfTwoSecondsEndsNoStreamAndFailsNoCall(t *testing.T) {
 	npm := connectNpm(t, f.Endpoints()[0])
 	id, watch := f.grant(10), f.openRawWatch(f.ctx)
 	watch.createWatch(&pb.WatchCreateRequest{Key: []byte("k")})
-	streams := []pb.Lease_LeaseKeepAliveClient{openKeepaliveStream(t, npm, id), openKeepaliveStream(t, f.ActiveConnection(), id)}
+	streams := []pb.Lease_LeaseKeepAliveClient{
+		openKeepaliveStream(t, npm, id), openKeepaliveStream(t, f.ActiveConnection(), id),
+	}
 
 	service.pause.Lock()
 	checkCount.Store(int64(outage / (50 * time.Millisecond)))
 	var calls errgroup.Group
 	for ; checkCount.Load() > 0; time.Sleep(100 * time.Millisecond) {
 		calls.Go(func() error { _, err := f.Put(f.ctx, "k", ""); return err })
-		calls.Go(func() error { _, err := pb.NewKVClient(npm).Put(f.ctx, &pb.PutRequest{Key: []byte("k")}); return err })
+		calls.Go(func() error {
+			_, err := pb.NewKVClient(npm).Put(f.ctx, &pb.PutRequest{Key: []byte("k")})
+			return err
+		})
 	}
 	testsupport.RequireNoError(t, calls.Wait())
 	requireEqual(t, "outage", table.GetOutage(), 0)
@@ -172,7 +180,8 @@ type marginService struct {
 
 func (s marginService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
 	if request.IsWrite() {
-		callDeadline, _ := grpc.ServerTransportStreamFromContext(ctx).(interface{ Context() context.Context }).Context().Deadline()
+		callDeadline, _ := grpc.ServerTransportStreamFromContext(
+			ctx).(interface{ Context() context.Context }).Context().Deadline()
 		deadline, _ := ctx.Deadline()
 		s.margins <- callDeadline.Sub(deadline)
 	}
@@ -186,7 +195,9 @@ func TestHeldWriteKeepsItsDeadlineMargin(t *testing.T) {
 	f, table := serveWithOutages(t, service, service.isServing)
 	connection := connectRaw(t, f.Endpoints()[0])
 	service.isIsolated.Store(true)
-	testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool { return table.GetOutage() >= etcdconn.OutageTimeout })
+	testsupport.WaitUntil(t, testTimeout, "calls are held", func() bool {
+		return table.GetOutage() >= etcdconn.OutageTimeout
+	})
 	ctx, cancel := context.WithTimeout(f.ctx, 9*time.Second)
 	defer cancel()
 	// Less than 5 s then remain, of which 2% is less than the maximum margin.
@@ -216,26 +227,33 @@ func TestEveryKindOfCallLeavesAnIsolatedServerBehindALoadBalancer(t *testing.T) 
 	t.Parallel()
 	for name, call := range map[string]func(*fixture) error{
 		"keepalive": func(f *fixture) error { _, err := f.KeepAliveOnce(f.ctx, 1); return err },
-		"watch":     func(f *fixture) error { response := <-f.Watch(f.ctx, "k", clientv3.WithRev(1)); return response.Err() },
-		"put":       func(f *fixture) error { _, err := f.Put(f.ctx, "k", ""); return err },
+		"watch": func(f *fixture) error {
+			response := <-f.Watch(f.ctx, "k", clientv3.WithRev(1))
+			return response.Err()
+		},
+		"put": func(f *fixture) error { _, err := f.Put(f.ctx, "k", ""); return err },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			service := &isolatableService{Service: startNode(t)}
 			isolated, table := serveWithOutages(t, service, service.isServing)
 			healthy := serveService(t, service.Service, newMember())
-			_, err := pb.NewLeaseClient(healthy.ActiveConnection()).LeaseGrant(healthy.ctx, &pb.LeaseGrantRequest{ID: 1, TTL: 600})
+			_, err := pb.NewLeaseClient(healthy.ActiveConnection()).LeaseGrant(healthy.ctx,
+				&pb.LeaseGrantRequest{ID: 1, TTL: 600})
 			testsupport.RequireNoError(t, err)
-			client := connectWithOptions(t, "127.0.0.1:1", grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-				if service.isServing() {
-					return network.DialTCP(ctx, isolated.Endpoints()[0])
-				}
-				return network.DialTCP(ctx, strings.TrimPrefix(healthy.Endpoints()[0], "http://"))
-			}))
+			client := connectWithOptions(t, "127.0.0.1:1",
+				grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+					if service.isServing() {
+						return network.DialTCP(ctx, isolated.Endpoints()[0])
+					}
+					return network.DialTCP(ctx, strings.TrimPrefix(healthy.Endpoints()[0], "http://"))
+				}))
 			f := &fixture{Client: client, t: t, ctx: newContext(t)}
 			f.put("k", "")
 			service.isIsolated.Store(true)
-			testsupport.WaitUntil(t, testTimeout, "calls are refused", func() bool { return table.GetOutage() >= etcdconn.OutageTimeout })
+			testsupport.WaitUntil(t, testTimeout, "calls are refused", func() bool {
+				return table.GetOutage() >= etcdconn.OutageTimeout
+			})
 			testsupport.RequireNoError(t, call(f))
 			testsupport.RequireNoError(t, f.ctx.Err())
 		})
@@ -250,7 +268,8 @@ func TestConnectionOfAnotherLibraryClosesInAnOutage(t *testing.T) {
 	id := f.grant(60)
 	stream := openKeepaliveStream(t, connection, id)
 	service.isIsolated.Store(true)
-	requireEqual(t, "whether the client was told to reconnect", connection.WaitForStateChange(f.ctx, connectivity.Ready), true)
+	requireEqual(t, "whether the client was told to reconnect",
+		connection.WaitForStateChange(f.ctx, connectivity.Ready), true)
 	service.isIsolated.Store(false)
 	testsupport.RequireNoError(t, renewLease(stream, id))
 }
@@ -260,21 +279,26 @@ func TestKeepAliveOnceDoesNotSpinOnRefusals(t *testing.T) {
 	for _, hasOutage := range []bool{true, false} {
 		t.Run(fmt.Sprint("outage=", hasOutage), func(t *testing.T) {
 			t.Parallel()
-			service := &failingService{getError: func(context.Context) error { return kv.NewError(kv.CodeUnavailable, "refused") }}
+			service := &failingService{getError: func(context.Context) error {
+				return kv.NewError(kv.CodeUnavailable, "refused")
+			}}
 			f, table := serveWithOutages(t, service, func() bool { return !hasOutage })
 			var streamCount atomic.Int64
-			countStream := func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string,
-				open grpc.Streamer, options ...grpc.CallOption,
+			countStream := func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn,
+				method string, open grpc.Streamer, options ...grpc.CallOption,
 			) (grpc.ClientStream, error) {
 				streamCount.Add(1)
 				return open(ctx, description, connection, method, options...)
 			}
 			client := connectWithOptions(t, f.Endpoints()[0], grpc.WithChainStreamInterceptor(countStream))
-			testsupport.WaitUntil(t, testTimeout, "streams are refused", func() bool { return !hasOutage || table.GetOutage() >= etcdconn.OutageTimeout })
+			testsupport.WaitUntil(t, testTimeout, "streams are refused", func() bool {
+				return !hasOutage || table.GetOutage() >= etcdconn.OutageTimeout
+			})
 			ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)
 			defer cancel()
 			if _, err := client.KeepAliveOnce(ctx, 1); err == nil || streamCount.Load() > 25 {
-				t.Errorf("KeepAliveOnce returned %v after %d streams in 2s, expected a timeout after at most 25", err, streamCount.Load())
+				t.Errorf("KeepAliveOnce returned %v after %d streams in 2s, expected a timeout after at most 25", err,
+					streamCount.Load())
 			}
 		})
 	}

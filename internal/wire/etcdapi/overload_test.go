@@ -61,7 +61,9 @@ func TestWriteWhoseDeadlinePassesInTheQueueHadNoEffect(t *testing.T) {
 
 func TestShedCopyDoesNotSettleAnUnresolvedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		service := &failingService{getError: func(context.Context) error { return fmt.Errorf("%w: %w", kv.ErrOverloaded, kv.ErrUnknownOutcome) }}
+		service := &failingService{getError: func(context.Context) error {
+			return fmt.Errorf("%w: %w", kv.ErrOverloaded, kv.ErrUnknownOutcome)
+		}}
 		_, err := connectInMemory(t, service).Put(t.Context(), "k", "v")
 		requireError(t, err, rpctypes.ErrTimeout)
 	})
@@ -104,7 +106,9 @@ func TestBacklogOfAGreedyClientIsParkedAndItsKeepalivesFlow(t *testing.T) {
 		for range batchSize {
 			calls.Go(func() error { _, err := greedy.Put(greedy.ctx, "k", "v"); return err })
 		}
-		testsupport.WaitUntil(t, testTimeout, "the calls have arrived", func() bool { return service.heldCount.Load() >= int64(min(callCount, 1025)) })
+		testsupport.WaitUntil(t, testTimeout, "the calls have arrived", func() bool {
+			return service.heldCount.Load() >= int64(min(callCount, 1025))
+		})
 		renewLease()
 	}
 	if heldCount := service.heldCount.Load(); heldCount > maxHeldCount {
@@ -137,7 +141,9 @@ func TestFirstKeepaliveDoesNotWaitBehindItsClientsBacklog(t *testing.T) {
 	for range callCount {
 		calls.Go(func() { _, _ = f.Put(f.ctx, "k", "v") })
 	}
-	testsupport.WaitUntil(t, testTimeout, "the calls have arrived", func() bool { return service.heldCount.Load() > 1024 })
+	testsupport.WaitUntil(t, testTimeout, "the calls have arrived", func() bool {
+		return service.heldCount.Load() > 1024
+	})
 	testsupport.RequireNoError(t, renewLease(openStream, 1))
 	ctx, cancel := context.WithTimeout(f.ctx, ttl)
 	defer cancel()

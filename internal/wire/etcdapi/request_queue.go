@@ -19,8 +19,9 @@ const (
 	minQueueBytes = 4 << 10
 )
 
-// requestQueue passes a stream's requests from its reader to its sender, and has room for a cancellation of every watch.
-// clientv3 reads no response while it sends, so a server that read no request while it sends would deadlock with it.
+// requestQueue passes a stream's requests from its reader to its sender, and has room for a cancellation of every
+// watch. clientv3 reads no response while it sends, so a server that read no request while it sends would deadlock with
+// it.
 type requestQueue struct {
 	// ready permits one popRequest, and popped wakes pushRequest.
 	ready, popped chan struct{}

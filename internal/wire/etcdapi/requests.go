@@ -57,7 +57,9 @@ func convertPutRequest(request *pb.PutRequest) *kv.PutRequest {
 }
 
 func convertDeleteRequest(request *pb.DeleteRangeRequest) *kv.DeleteRequest {
-	return &kv.DeleteRequest{Keys: kv.KeyRange{Key: request.GetKey(), End: request.GetRangeEnd()}, ReturnPrevious: request.GetPrevKv()}
+	return &kv.DeleteRequest{
+		Keys: kv.KeyRange{Key: request.GetKey(), End: request.GetRangeEnd()}, ReturnPrevious: request.GetPrevKv(),
+	}
 }
 
 func convertCompare(compare *pb.Compare) kv.Compare {

@@ -22,7 +22,9 @@ func convertPrevious(previous *kv.KeyValue) *mvccpb.KeyValue {
 }
 
 func convertEvent(event kv.Event) *mvccpb.Event {
-	converted := &mvccpb.Event{Type: mvccpb.Event_PUT, Kv: convertKeyValue(event.KV), PrevKv: convertPrevious(event.Previous)}
+	converted := &mvccpb.Event{
+		Type: mvccpb.Event_PUT, Kv: convertKeyValue(event.KV), PrevKv: convertPrevious(event.Previous),
+	}
 	if event.Type == kv.EventDelete {
 		converted.Type = mvccpb.Event_DELETE
 	}
@@ -30,7 +32,9 @@ func convertEvent(event kv.Event) *mvccpb.Event {
 }
 
 func convertRangeResponse(header *pb.ResponseHeader, response *kv.RangeResponse) *pb.RangeResponse {
-	return &pb.RangeResponse{Header: header, Kvs: convertSlice(response.KVs, convertKeyValue), More: response.More, Count: response.Count}
+	return &pb.RangeResponse{
+		Header: header, Kvs: convertSlice(response.KVs, convertKeyValue), More: response.More, Count: response.Count,
+	}
 }
 
 func convertPutResponse(header *pb.ResponseHeader, response *kv.PutResponse) *pb.PutResponse {
@@ -38,11 +42,15 @@ func convertPutResponse(header *pb.ResponseHeader, response *kv.PutResponse) *pb
 }
 
 func convertDeleteResponse(header *pb.ResponseHeader, response *kv.DeleteResponse) *pb.DeleteRangeResponse {
-	return &pb.DeleteRangeResponse{Header: header, Deleted: response.DeletedCount, PrevKvs: convertSlice(response.Previous, convertKeyValue)}
+	return &pb.DeleteRangeResponse{
+		Header: header, Deleted: response.DeletedCount, PrevKvs: convertSlice(response.Previous, convertKeyValue),
+	}
 }
 
 func convertTxnResponse(header *pb.ResponseHeader, response *kv.TxnResponse) *pb.TxnResponse {
-	return &pb.TxnResponse{Header: header, Succeeded: response.Succeeded, Responses: convertSlice(response.Results, convertOpResult)}
+	return &pb.TxnResponse{
+		Header: header, Succeeded: response.Succeeded, Responses: convertSlice(response.Results, convertOpResult),
+	}
 }
 
 // convertOpResult gives the result a header that holds only a revision, as etcd does inside a transaction.
@@ -54,7 +62,9 @@ func convertOpResult(result kv.OpResult) *pb.ResponseOp {
 	case result.Put != nil:
 		converted.Response = &pb.ResponseOp_ResponsePut{ResponsePut: convertPutResponse(header, result.Put)}
 	case result.Delete != nil:
-		converted.Response = &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: convertDeleteResponse(header, result.Delete)}
+		converted.Response = &pb.ResponseOp_ResponseDeleteRange{
+			ResponseDeleteRange: convertDeleteResponse(header, result.Delete),
+		}
 	case result.Txn != nil:
 		converted.Response = &pb.ResponseOp_ResponseTxn{ResponseTxn: convertTxnResponse(header, result.Txn)}
 	}

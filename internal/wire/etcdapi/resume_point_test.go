@@ -23,7 +23,8 @@ func TestCreatedHeaderKeepsTheStartRevision(t *testing.T) {
 			table := newLibraryTable(library)
 			table.handleRequest(newCreateRequest(start), head, false)
 			if revision := table.responses[0].Header.Revision; revision != expected {
-				t.Errorf("%s: a watch from revision %d was created at revision %d, expected %d", library, start, revision, expected)
+				t.Errorf("%s: a watch from revision %d was created at revision %d, expected %d", library, start,
+					revision, expected)
 			}
 		}
 	}
@@ -38,10 +39,13 @@ func TestResumePointIsNeverTheRevisionOfAnEvent(t *testing.T) {
 		for progress, expectedCount := range map[kv.Revision]int{eventRevision: 0, eventRevision + 1: 1} {
 			table := newTestTable()
 			table.handleRequest(newCreateRequest(start), eventRevision, false)
-			testsupport.RequireNoError(t, table.handleUpdate(&kv.Update{Watches: events, CaughtUp: []kv.WatchID{1}, Progress: progress}))
+			testsupport.RequireNoError(t,
+				table.handleUpdate(&kv.Update{Watches: events, CaughtUp: []kv.WatchID{1}, Progress: progress}))
 			table.responses = nil
-			if table.addResumePoints(); len(table.responses) != expectedCount {
-				t.Errorf("start %d, progress %d: the resume points are %v, expected %d", start, progress, table.responses, expectedCount)
+			table.addResumePoints()
+			if len(table.responses) != expectedCount {
+				t.Errorf("start %d, progress %d: the resume points are %v, expected %d", start, progress,
+					table.responses, expectedCount)
 			}
 		}
 	}
@@ -70,7 +74,8 @@ func TestResponsesFitTheReceiveLimitOfNpm(t *testing.T) {
 	resumed := newLibraryTable(replication.LibraryNode)
 	resumed.handleRequest(newCreateRequest(table.responses[2].Header.Revision+1), 4, false)
 	isCancellation := func(response *pb.WatchResponse) bool { return response.Canceled && response.CancelReason != "" }
-	if r := resumed.responses; len(r) != 2 || !r[0].Created || isCancellation(r[0]) || r[1].Created || !isCancellation(r[1]) || r[0].WatchId != r[1].WatchId {
+	if r := resumed.responses; len(r) != 2 || !r[0].Created || isCancellation(r[0]) || r[1].Created ||
+		!isCancellation(r[1]) || r[0].WatchId != r[1].WatchId {
 		t.Fatalf("the responses are %v, expected a confirmation and then a cancellation with a reason", r)
 	}
 }
@@ -82,7 +87,8 @@ func TestNewWatchDoesNotWithholdTheResumePointOfAnother(t *testing.T) {
 	table.handleRequest(newCreateRequest(2), 9, false)
 	testsupport.RequireNoError(t, table.handleUpdate(&kv.Update{CaughtUp: []kv.WatchID{2}}))
 	table.responses = nil
-	if table.addResumePoints(); len(table.responses) != 1 || table.responses[0].WatchId != 0 || table.responses[0].Header.Revision != 9 {
+	table.addResumePoints()
+	if len(table.responses) != 1 || table.responses[0].WatchId != 0 || table.responses[0].Header.Revision != 9 {
 		t.Fatalf("the resume points are %v, expected revision 9 for watch 0 only", table.responses)
 	}
 }

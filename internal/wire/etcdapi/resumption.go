@@ -11,7 +11,8 @@ const (
 	minLargeResumptionCount = 32
 	// maxResumptionGap is the longest time from the answer to a create until the next create of one resumption.
 	maxResumptionGap = time.Second
-	// maxResumptionDelay is how long after a stream's first create a resumption may begin. Compacted history is kept as long.
+	// maxResumptionDelay is how long after a stream's first create a resumption may begin. Compacted history is kept as
+	// long.
 	maxResumptionDelay = 10 * time.Second
 )
 
@@ -22,7 +23,8 @@ type resumption struct {
 	head        kv.Revision
 	lowestStart kv.Revision
 	watchCount  int
-	// isDelayed is true if new watches came first. Only a large resumption then differs from an application's own watches.
+	// isDelayed is true if new watches came first. Only a large resumption then differs from an application's own
+	// watches.
 	isDelayed bool
 	// startedAt is the time of the first create, and continuedAt that of the last create or of its answer.
 	startedAt, continuedAt time.Time
@@ -38,7 +40,8 @@ func (r *resumption) continues(start kv.Revision, now time.Time) bool {
 func (r *resumption) recordCreate(start, head kv.Revision, now time.Time) (isCovered bool) {
 	switch {
 	case r.watchCount == 0:
-		if r.isDelayed = !r.startedAt.IsZero(); !r.isDelayed {
+		r.isDelayed = !r.startedAt.IsZero()
+		if !r.isDelayed {
 			r.startedAt = now
 		}
 		if start <= 0 || start > head+1 || now.Sub(r.startedAt) >= maxResumptionDelay {

@@ -11,7 +11,8 @@ func TestResumptionBeginsAfterWaitingNewWatches(t *testing.T) {
 	now := time.Now()
 	r.recordCreate(0, head, now)
 	for count := 1; count <= minLargeResumptionCount; count++ {
-		if isCovered, expected := r.recordCreate(start, head, now), count == minLargeResumptionCount; isCovered != expected {
+		if isCovered, expected := r.recordCreate(start, head, now),
+			count == minLargeResumptionCount; isCovered != expected {
 			t.Fatalf("isCovered is %t for resumed watch %d, expected %t", isCovered, count, expected)
 		}
 	}

@@ -56,11 +56,15 @@ func serveInMemory(t *testing.T, service kv.Service) grpc.DialOption {
 		RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, service, newMember()) },
 	}
 	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
-	return grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return listener.DialContext(ctx) })
+	return grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
+		return listener.DialContext(ctx)
+	})
 }
 
 func connectInMemory(t *testing.T, service kv.Service) *clientv3.Client {
-	client, err := clientv3.New(clientv3.Config{Endpoints: []string{"127.0.0.1:1"}, DialOptions: []grpc.DialOption{serveInMemory(t, service)}})
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{"127.0.0.1:1"}, DialOptions: []grpc.DialOption{serveInMemory(t, service)},
+	})
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { client.Close() })
 	return client
@@ -97,7 +101,9 @@ func TestWriteIsNotRepeatedWhenServerDeadlineExpiresFirst(t *testing.T) {
 func TestWriteIsNotRepeatedAfterInternalContextError(t *testing.T) {
 	for _, cause := range []error{context.Canceled, context.DeadlineExceeded} {
 		synctest.Test(t, func(t *testing.T) {
-			service := &failingService{getError: func(context.Context) error { return fmt.Errorf("forward the request: %w", cause) }}
+			service := &failingService{getError: func(context.Context) error {
+				return fmt.Errorf("forward the request: %w", cause)
+			}}
 			_, err := connectInMemory(t, service).Put(t.Context(), "k", "v")
 			requireEqual(t, "request count", service.requestCount.Load(), 1)
 			requireEqual(t, "status code", status.Code(err), codes.Unavailable)
@@ -148,7 +154,8 @@ func TestDelayedKeepaliveReportsTheRemainingTTL(t *testing.T) {
 	})
 }
 
-// The npm package repeats a call after each of these codes: Canceled, Unknown, DeadlineExceeded, ResourceExhausted, Aborted, Internal and Unavailable.
+// The npm package repeats a call after each of these codes: Canceled, Unknown, DeadlineExceeded, ResourceExhausted,
+// Aborted, Internal and Unavailable.
 func TestNpmWriteWithUnknownOutcomeGetsACodeThatItDoesNotRetry(t *testing.T) {
 	for name, getError := range map[string]func(context.Context) error{
 		"deadline":        waitForContextError,
@@ -157,7 +164,8 @@ func TestNpmWriteWithUnknownOutcomeGetsACodeThatItDoesNotRetry(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				connection := connectRaw(t, "127.0.0.1:1", serveInMemory(t, &failingService{getError: getError}), grpc.WithUserAgent("grpc-node-js/1.9.0"))
+				connection := connectRaw(t, "127.0.0.1:1", serveInMemory(t, &failingService{getError: getError}),
+					grpc.WithUserAgent("grpc-node-js/1.9.0"))
 				ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 				defer cancel()
 				_, err := pb.NewKVClient(connection).Put(ctx, &pb.PutRequest{Key: []byte("k")})

@@ -122,7 +122,8 @@ func getMemberID(name string) uint64 {
 
 func (s *server) getRecentStatus() MemberStatus {
 	sample := s.cachedStatus.Load()
-	if sample == nil || sample.status.Leader == "" || sample.status.Keyspace == 0 || time.Since(sample.time) > statusCacheDuration {
+	if sample == nil || sample.status.Leader == "" || sample.status.Keyspace == 0 ||
+		time.Since(sample.time) > statusCacheDuration {
 		sample = &statusSample{status: s.member.GetStatus(), time: time.Now()}
 		s.cachedStatus.Store(sample)
 	}
@@ -134,13 +135,16 @@ func (s *server) newHeader(revision kv.Revision) *pb.ResponseHeader {
 	if recent.Keyspace == 0 {
 		recent.Keyspace = kv.KeyspaceID(xxh3.HashString(s.member.Cluster))
 	}
-	return &pb.ResponseHeader{ClusterId: uint64(recent.Keyspace), MemberId: s.memberID, Revision: int64(revision), RaftTerm: headerTerm}
+	return &pb.ResponseHeader{
+		ClusterId: uint64(recent.Keyspace), MemberId: s.memberID, Revision: int64(revision), RaftTerm: headerTerm,
+	}
 }
 
 // isMissingRequiredLeader reports whether the call has the require-leader metadata and there is no leader.
 func (s *server) isMissingRequiredLeader(ctx context.Context) bool {
 	return s.getRecentStatus().Leader == "" &&
-		slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
+		slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey),
+			rpctypes.MetadataHasLeader)
 }
 
 // execute runs request for a unary call. Its errors are gRPC statuses. A serializable read is linearizable
@@ -154,10 +158,12 @@ func (s *server) execute(ctx context.Context, request *kv.Request) (*kv.Response
 	}
 	// clientv3 repeats a read, a grant or a revocation after any timeout.
 	isRepeatable := !request.IsWrite() || request.Grant != nil || request.Revoke != nil
-	// After DeadlineExceeded the npm package sends a write again, possibly with a new deadline, so a write times out before that.
+	// After DeadlineExceeded the npm package sends a write again, possibly with a new deadline, so a write times out
+	// before that.
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !isRepeatable {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline.Add(-min(time.Until(deadline)/deadlineMarginDivisor, maxDeadlineMargin)))
+		ctx, cancel = context.WithDeadline(ctx,
+			deadline.Add(-min(time.Until(deadline)/deadlineMarginDivisor, maxDeadlineMargin)))
 		defer cancel()
 	}
 	call := etcdconn.GetCall(ctx)
@@ -197,7 +203,8 @@ func (s *server) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse,
 	response := &pb.StatusResponse{
 		Header: s.newHeader(current.Revision), Version: reportedVersion, StorageVersion: reportedVersion,
 		DbSize: current.DataBytes, DbSizeInUse: current.DataBytes, DowngradeInfo: &pb.DowngradeInfo{},
-		Leader: getMemberID(current.Leader), RaftTerm: current.Term, RaftIndex: current.CommitIndex, RaftAppliedIndex: current.AppliedIndex,
+		Leader: getMemberID(current.Leader), RaftTerm: current.Term, RaftIndex: current.CommitIndex,
+		RaftAppliedIndex: current.AppliedIndex,
 	}
 	if current.Leader == "" {
 		response.Errors = []string{rpctypes.ErrNoLeader.Error()}
@@ -205,7 +212,8 @@ func (s *server) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse,
 	return response, nil
 }
 
-// Alarm only lists the alarms, which `etcdctl endpoint health` needs. There are none: a full database resumes without being disarmed.
+// Alarm only lists the alarms, which `etcdctl endpoint health` needs. There are none: a full database resumes without
+// being disarmed.
 func (s *server) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if request.GetAction() != pb.AlarmRequest_GET {
 		return s.UnimplementedMaintenanceServer.Alarm(ctx, request)
@@ -213,8 +221,9 @@ func (s *server) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.Alarm
 	return &pb.AlarmResponse{Header: s.newHeader(0)}, nil
 }
 
-// MemberList lists this process, and then the other SiteURLs, each under its URL while its name is unknown. It never gives
-// a partial list: clientv3 with AutoSyncInterval replaces its endpoints with the answer, and keeps them on an error.
+// MemberList lists this process, and then the other SiteURLs, each under its URL while its name is unknown. It never
+// gives a partial list: clientv3 with AutoSyncInterval replaces its endpoints with the answer, and keeps them on an
+// error.
 func (s *server) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
 	if len(s.member.SiteURLs) == 0 {
 		return nil, errUnknownMembers
@@ -247,7 +256,8 @@ func (s *server) listClientURLs(ctx context.Context) []string {
 	urls := slices.Clone(s.member.ClientURLs)
 	caller, hasCaller := peer.FromContext(ctx)
 	for index, text := range urls {
-		if parsed, err := url.Parse(text); err == nil && hasCaller && (parsed.Hostname() == "" || net.ParseIP(parsed.Hostname()).IsUnspecified()) {
+		if parsed, err := url.Parse(text); err == nil && hasCaller &&
+			(parsed.Hostname() == "" || net.ParseIP(parsed.Hostname()).IsUnspecified()) {
 			parsed.Host = caller.LocalAddr.String()
 			urls[index] = parsed.String()
 		}

@@ -29,7 +29,9 @@ import (
 // serveWithTable returns the address of a listener for service, and its table.
 func serveWithTable(t *testing.T, service kv.Service) (string, *etcdconn.Table) {
 	listener, table := listenOnLoopback(t), &etcdconn.Table{}
-	backend := wireserver.Backend{EtcdClients: table, RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, service, newMember()) }}
+	backend := wireserver.Backend{EtcdClients: table, RegisterGRPC: func(server grpc.ServiceRegistrar) {
+		etcdapi.Register(server, service, newMember())
+	}}
 	runUntilCleanup(t, func(ctx context.Context) error { return wireserver.Serve(ctx, codec.V1, listener, backend) })
 	return listener.Addr().String(), table
 }
@@ -70,13 +72,16 @@ func (s *observedSession) Send(message *kv.SessionMessage) error {
 
 // The client's server stops, and its slow resumption on another meets a compaction.
 func TestManyWatchesResumeDespiteACompaction(t *testing.T) {
+	testsupport.SkipIfShort(t)
 	t.Parallel()
 	const watchCount, compactionIndex, attachDelay = 300, 100, 10 * time.Millisecond
 	node := startNode(t)
 	writer := serveService(t, node, newMember())
 	var isResuming atomic.Bool
 	compactionDue, compacted, resumed := make(chan struct{}), make(chan struct{}), make(chan struct{})
-	requestCompaction, reportResumption := sync.OnceFunc(func() { close(compactionDue) }), sync.OnceFunc(func() { close(resumed) })
+	requestCompaction, reportResumption := sync.OnceFunc(func() {
+		close(compactionDue)
+	}), sync.OnceFunc(func() { close(resumed) })
 	attached := make(chan struct{})
 	reportAttachment := sync.OnceFunc(func() { close(attached) })
 	service := &observedService{Service: node, onAttach: func(count int) {
@@ -121,7 +126,8 @@ func TestManyWatchesResumeDespiteACompaction(t *testing.T) {
 		requireEqual(t, "events", receiveEvents(t, watch, 1), expected)
 	}
 	<-resumed
-	if readCount = service.revisionReadCount.Load() - readCount; readCount >= compactionIndex/2 {
+	readCount = service.revisionReadCount.Load() - readCount
+	if readCount >= compactionIndex/2 {
 		t.Errorf("the resumption read the revision %d times, expected fewer than %d", readCount, compactionIndex/2)
 	}
 }
@@ -165,7 +171,9 @@ func TestShutdownOfNpmKeepalivesCountsAsNoHostFailure(t *testing.T) {
 func TestShutdownOfAnNpmWatchCountsAsNoHostFailure(t *testing.T) {
 	t.Parallel()
 	node := startNode(t)
-	for hasProgressNotify, expected := range map[bool]codes.Code{true: codes.FailedPrecondition, false: codes.Unavailable} {
+	for hasProgressNotify, expected := range map[bool]codes.Code{
+		true: codes.FailedPrecondition, false: codes.Unavailable,
+	} {
 		address, table := serveWithTable(t, node)
 		stream, err := pb.NewWatchClient(connectNpm(t, address)).Watch(newContext(t))
 		testsupport.RequireNoError(t, err)
@@ -182,12 +190,16 @@ func TestShutdownOfAnNpmWatchCountsAsNoHostFailure(t *testing.T) {
 func TestShutdownAnswersAWriteThatIsStillInProgress(t *testing.T) {
 	t.Parallel()
 	service, listener, table := &failingService{getError: waitForContextError}, listenOnLoopback(t), &etcdconn.Table{}
-	backend := wireserver.Backend{EtcdClients: table, RegisterGRPC: func(server grpc.ServiceRegistrar) { etcdapi.Register(server, service, newMember()) }}
+	backend := wireserver.Backend{EtcdClients: table, RegisterGRPC: func(server grpc.ServiceRegistrar) {
+		etcdapi.Register(server, service, newMember())
+	}}
 	signalContext, sendSignal := context.WithCancel(t.Context())
 	defer sendSignal()
 	serveContext, stopServing := table.NewServeContext(signalContext)
 	defer stopServing()
-	runUntilCleanup(t, func(context.Context) error { return wireserver.Serve(serveContext, codec.V1, listener, backend) })
+	runUntilCleanup(t, func(context.Context) error {
+		return wireserver.Serve(serveContext, codec.V1, listener, backend)
+	})
 	client, result := pb.NewKVClient(connectNpm(t, listener.Addr().String())), make(chan error, 1)
 	go func() {
 		_, err := client.Put(t.Context(), &pb.PutRequest{Key: []byte("k")})
@@ -232,7 +244,8 @@ func TestStopAppendsNoErrorToAnHTTPKeepalive(t *testing.T) {
 		time.AfterFunc(500*time.Millisecond, func() { close(service.released) })
 		table.CloseConnections(t.Context())
 	})
-	response, err := http.Post("http://"+address+"/v3/lease/keepalive", "application/json", strings.NewReader(`{"ID":"7"}`))
+	response, err := http.Post("http://"+address+"/v3/lease/keepalive", "application/json",
+		strings.NewReader(`{"ID":"7"}`))
 	testsupport.RequireNoError(t, err)
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)

@@ -43,7 +43,8 @@ func (s *snapshotSender) Write(data []byte) (_ int, err error) {
 	}
 	for blob := range slices.Chunk(data, snapshotMessageBytes) {
 		s.remainingBytes -= int64(len(blob))
-		if err := s.stream.Send(&pb.SnapshotResponse{Blob: blob, RemainingBytes: uint64(s.remainingBytes)}); err != nil {
+		if err := s.stream.Send(&pb.SnapshotResponse{Blob: blob, RemainingBytes: uint64(s.remainingBytes)}); err !=
+			nil {
 			return 0, err
 		}
 	}

@@ -48,7 +48,8 @@ func EncodeOp(op kv.Op) *pb.TxnRequest {
 	if op.Txn == nil {
 		encoded := encodeNestedOp(op)
 		if read := encoded.GetRequestRange(); read != nil {
-			read.Revision = max(read.Revision, 0) // Only inside a transaction does etcd take a negative one as compacted.
+			// Only inside a transaction does etcd take a negative one as compacted.
+			read.Revision = max(read.Revision, 0)
 		}
 		return &pb.TxnRequest{Success: []*pb.RequestOp{encoded}}
 	}
@@ -96,12 +97,15 @@ func encodeRange(request *kv.RangeRequest) *pb.RangeRequest {
 }
 
 func encodeCompare(compare kv.Compare) *pb.Compare {
-	encoded := &pb.Compare{Key: compare.Keys.Key, RangeEnd: compare.Keys.End, Result: findKey(operators, compare.Operator)}
+	encoded := &pb.Compare{
+		Key: compare.Keys.Key, RangeEnd: compare.Keys.End, Result: findKey(operators, compare.Operator),
+	}
 	switch compare.Field {
 	case kv.FieldVersion:
 		encoded.Target, encoded.TargetUnion = pb.Compare_VERSION, &pb.Compare_Version{Version: compare.Number}
 	case kv.FieldCreateRevision:
-		encoded.Target, encoded.TargetUnion = pb.Compare_CREATE, &pb.Compare_CreateRevision{CreateRevision: compare.Number}
+		encoded.Target, encoded.TargetUnion = pb.Compare_CREATE,
+			&pb.Compare_CreateRevision{CreateRevision: compare.Number}
 	case kv.FieldModRevision:
 		encoded.Target, encoded.TargetUnion = pb.Compare_MOD, &pb.Compare_ModRevision{ModRevision: compare.Number}
 	case kv.FieldLease:
@@ -133,9 +137,12 @@ func decodeResult(response *pb.ResponseOp) (result kv.OpResult) {
 	case *pb.ResponseOp_ResponseRange:
 		read := typed.ResponseRange
 		header = read.Header
-		result.Range = &kv.RangeResponse{KVs: convertSlice(read.Kvs, decodeKeyValue), More: read.More, Count: read.Count}
+		result.Range = &kv.RangeResponse{
+			KVs: convertSlice(read.Kvs, decodeKeyValue), More: read.More, Count: read.Count,
+		}
 	case *pb.ResponseOp_ResponsePut:
-		header, result.Put = typed.ResponsePut.Header, &kv.PutResponse{Previous: decodePrevious(typed.ResponsePut.PrevKv)}
+		header, result.Put = typed.ResponsePut.Header,
+			&kv.PutResponse{Previous: decodePrevious(typed.ResponsePut.PrevKv)}
 	case *pb.ResponseOp_ResponseDeleteRange:
 		deleted := typed.ResponseDeleteRange
 		header = deleted.Header

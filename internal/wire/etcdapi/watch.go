@@ -61,7 +61,9 @@ func (s *server) Watch(stream pb.Watch_WatchServer) error {
 		return err
 	}
 	call := etcdconn.GetCall(stream.Context())
-	hello := kv.Hello{Client: kv.ClientID(rand.Uint64()), Unmanaged: true, Group: call.GetGroup(), Identity: call.GetIdentity()}
+	hello := kv.Hello{
+		Client: kv.ClientID(rand.Uint64()), Unmanaged: true, Group: call.GetGroup(), Identity: call.GetIdentity(),
+	}
 	if client, found := peer.FromContext(stream.Context()); found {
 		hello.Address = client.Addr.String()
 	}
@@ -131,7 +133,8 @@ func (w *watchStream) receiveRequests(ctx context.Context, fail context.CancelCa
 		if answeredAt := w.resumeAnsweredAt.Load(); answeredAt != nil {
 			resumed.recordAnswer(*answeredAt)
 		}
-		// The client waits for each answer, so a quorum read for each of thousands of watches would outlast their history.
+		// The client waits for each answer, so a quorum read for each of thousands of watches would outlast their
+		// history.
 		reusesHead := resumed.isLarge() && resumed.continues(start, now)
 		if create != nil && !reusesHead {
 			// The read is linearizable because a client may resume after the answer's revision.
@@ -152,9 +155,14 @@ func (w *watchStream) receiveRequests(ctx context.Context, fail context.CancelCa
 	}
 }
 
-// resolveProgressRequests reads the revision once for all progress requests that arrived during the previous read, so that they delay no create.
-func (w *watchStream) resolveProgressRequests(ctx context.Context, requested <-chan struct{}, requests *requestQueue) error {
-	request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+// resolveProgressRequests reads the revision once for all progress requests that arrived during the previous read, so
+// that they delay no create.
+func (w *watchStream) resolveProgressRequests(
+	ctx context.Context, requested <-chan struct{}, requests *requestQueue,
+) error {
+	request := &pb.WatchRequest{
+		RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}},
+	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -171,7 +179,8 @@ func (w *watchStream) resolveProgressRequests(ctx context.Context, requested <-c
 // readRevision repeats a read that is shed, because that error would make clientv3 end every watch of the stream.
 func (w *watchStream) readRevision(ctx context.Context) (kv.Revision, error) {
 	for {
-		response, err := w.server.service.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}, Group: w.call.GetGroup()})
+		response, err := w.server.service.Do(ctx,
+			&kv.Request{GetRevision: &kv.RevisionRequest{}, Group: w.call.GetGroup()})
 		switch {
 		case err == nil:
 			return response.Revision, nil
@@ -241,7 +250,8 @@ func (w *watchStream) runLoop(ctx context.Context, requests *requestQueue, updat
 // canResume reports whether the client is known to resume its watches on a new stream. The
 // npm package etcd3 differs from other users of its gRPC library by always asking for progress_notify.
 func (w *watchStream) canResume() bool {
-	return w.call.Library == replication.LibraryClientv3 || w.call.Library == replication.LibraryNode && w.table.hasOnlyNotifiedWatches()
+	return w.call.Library == replication.LibraryClientv3 || w.call.Library == replication.LibraryNode &&
+		w.table.hasOnlyNotifiedWatches()
 }
 
 // endStream tells each watch that asked for progress where to resume, and returns cause.

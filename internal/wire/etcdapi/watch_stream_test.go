@@ -16,7 +16,8 @@ import (
 
 // connectRaw returns a connection without the interceptors of clientv3.
 func connectRaw(t *testing.T, address string, options ...grpc.DialOption) *grpc.ClientConn {
-	connection, err := grpc.NewClient(address, append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
+	connection, err := grpc.NewClient(address,
+		append(options, grpc.WithTransportCredentials(insecure.NewCredentials()))...)
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return connection
@@ -44,17 +45,21 @@ func TestShedRevisionReadEndsNoWatch(t *testing.T) {
 	requireEqual(t, "events of the second watch", receiveEvents(t, second, 1), "PUT k=1@2")
 }
 
-// Like clientv3, the client reads no response until it has sent its cancellations, which exceed both flow-control windows.
+// Like clientv3, the client reads no response until it has sent its cancellations, which exceed both flow-control
+// windows.
 func TestStreamAcceptsACancellationOfEveryWatchWhileItsSenderIsBlocked(t *testing.T) {
 	const watchCount = 30_000
 	f := newFixture(t)
-	stream, err := pb.NewWatchClient(connectRaw(t, f.Endpoints()[0][len("http://"):], grpc.WithStaticStreamWindowSize(1<<16))).Watch(f.ctx)
+	stream, err := pb.NewWatchClient(connectRaw(t, f.Endpoints()[0][len("http://"):],
+		grpc.WithStaticStreamWindowSize(1<<16))).Watch(f.ctx)
 	testsupport.RequireNoError(t, err)
 	w := rawWatch{t, stream}
 	sent := make(chan struct{})
 	go func() {
 		defer close(sent)
-		create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: 2}}
+		create := &pb.WatchRequest_CreateRequest{
+			CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: 2},
+		}
 		for range watchCount {
 			_ = stream.Send(&pb.WatchRequest{RequestUnion: create}) // Recv returns the error.
 		}

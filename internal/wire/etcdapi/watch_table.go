@@ -21,7 +21,8 @@ const (
 	maxFragmentBytes = 2<<20 - 4<<10
 	// maxNodeResponseBytes fits the default receive limit of the npm package, which cannot reassemble fragments.
 	maxNodeResponseBytes = 4<<20 - 4<<10
-	// noResumePoint is the header revision of a response that ends inside a revision. A watch that resumes after it ends as compacted.
+	// noResumePoint is the header revision of a response that ends inside a revision. A watch that resumes after it
+	// ends as compacted.
 	noResumePoint = -2
 
 	reasonEmptyRange  = "mvcc: watcher range is empty"
@@ -108,7 +109,8 @@ func (t *watchTable) handleRequest(request *pb.WatchRequest, head kv.Revision, i
 		if w, found := t.byEtcdID[request.GetCancelRequest().GetWatchId()]; found {
 			t.removeWatch(w)
 			t.message.Cancel = append(t.message.Cancel, w.sessionID)
-			t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(t.head), WatchId: w.etcdID, Canceled: true})
+			t.responses = append(t.responses,
+				&pb.WatchResponse{Header: t.newHeader(t.head), WatchId: w.etcdID, Canceled: true})
 		}
 	case request.GetProgressRequest() != nil:
 		t.progressTarget, t.message.RequestProgress = t.head, true
@@ -126,8 +128,9 @@ func (t *watchTable) createWatch(request *pb.WatchCreateRequest, head kv.Revisio
 	}
 	t.lastSessionID++
 	w := &watch{
-		etcdID: request.GetWatchId(), sessionID: t.lastSessionID, requestedStart: kv.Revision(request.GetStartRevision()),
-		resumeAfter: head, fragment: request.GetFragment(), progressNotify: request.GetProgressNotify(),
+		etcdID: request.GetWatchId(), sessionID: t.lastSessionID,
+		requestedStart: kv.Revision(request.GetStartRevision()),
+		resumeAfter:    head, fragment: request.GetFragment(), progressNotify: request.GetProgressNotify(),
 		compactionAtCreate: t.createCompaction,
 	}
 	if w.etcdID == 0 {
@@ -138,9 +141,11 @@ func (t *watchTable) createWatch(request *pb.WatchCreateRequest, head kv.Revisio
 	}
 	t.byEtcdID[w.etcdID], t.bySessionID[w.sessionID] = w, w
 	t.laggingCount++
-	t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(t.getCreatedRevision(w, head)), WatchId: w.etcdID, Created: true})
+	t.responses = append(t.responses,
+		&pb.WatchResponse{Header: t.newHeader(t.getCreatedRevision(w, head)), WatchId: w.etcdID, Created: true})
 	if t.library == replication.LibraryClientv3 && w.requestedStart == 0 && w.progressNotify {
-		// clientv3 would resume at head, not after it. An application that asked for no progress may not expect a response without events.
+		// clientv3 would resume at head, not after it. An application that asked for no progress may not expect a
+		// response without events.
 		t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(head), WatchId: w.etcdID})
 	}
 	t.message.Attach = append(t.message.Attach, kv.WatchRequest{
@@ -165,11 +170,14 @@ func (t *watchTable) getCreatedRevision(w *watch, head kv.Revision) kv.Revision 
 }
 
 func (t *watchTable) refuseWatch(request *pb.WatchCreateRequest, head kv.Revision, reason string) {
-	refusal := &pb.WatchResponse{Header: t.newHeader(head), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason}
+	refusal := &pb.WatchResponse{
+		Header: t.newHeader(head), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason,
+	}
 	if t.library == replication.LibraryNode && request.GetStartRevision() == noResumePoint+1 {
 		// After a response that is both created and canceled, the npm package resumes none of its remaining watches.
 		refusal.WatchId, refusal.Created = t.allocateEtcdID(), false
-		t.responses = append(t.responses, &pb.WatchResponse{Header: t.newHeader(noResumePoint), WatchId: refusal.WatchId, Created: true})
+		t.responses = append(t.responses,
+			&pb.WatchResponse{Header: t.newHeader(noResumePoint), WatchId: refusal.WatchId, Created: true})
 	}
 	t.responses = append(t.responses, refusal)
 }
@@ -218,13 +226,15 @@ func (t *watchTable) markCaughtUp(w *watch) {
 // handleUpdate applies update. It returns an error if the whole stream must end.
 func (t *watchTable) handleUpdate(update *kv.Update) error {
 	t.head = max(t.head, update.Progress)
-	if t.updateCount++; update.Progress > 0 {
+	t.updateCount++
+	if update.Progress > 0 {
 		t.progress, t.progressAt = update.Progress, t.updateCount
 	}
 	for _, batch := range update.Watches {
 		if w, found := t.bySessionID[batch.ID]; found && len(batch.Events) > 0 {
 			t.addEvents(w, batch.Events)
-			if delete(t.uncertainWatches, w); batch.GapEnd > w.resumeAfter && w.progressNotify {
+			delete(t.uncertainWatches, w)
+			if batch.GapEnd > w.resumeAfter && w.progressNotify {
 				t.uncertainWatches[w] = struct{}{}
 			}
 		}
@@ -241,10 +251,12 @@ func (t *watchTable) handleUpdate(update *kv.Update) error {
 		response := &pb.WatchResponse{Header: t.newHeader(0), WatchId: w.etcdID, Canceled: true}
 		switch end.Error.Code {
 		case kv.CodeCompacted:
-			response.CompactRevision, t.compaction = int64(end.Error.CompactRevision), max(t.compaction, end.Error.CompactRevision)
+			response.CompactRevision, t.compaction = int64(end.Error.CompactRevision),
+				max(t.compaction, end.Error.CompactRevision)
 		case kv.CodeLimitExceeded:
-			// A node has no room for a watch that the client holds. After any other cancellation clientv3 closes the channel
-			// without an error. A client that watches again from the compaction revision misses and repeats nothing.
+			// A node has no room for a watch that the client holds. After any other cancellation clientv3 closes the
+			// channel without an error. A client that watches again from the compaction revision misses and repeats
+			// nothing.
 			response.CompactRevision, response.CancelReason = int64(w.resumeAfter+1), "cutover: "+end.Error.Message
 		default:
 			// clientv3 hides the reason of a cancellation from the application, so the stream ends instead.
@@ -279,7 +291,8 @@ func (t *watchTable) addEvents(w *watch, events []kv.Event) {
 			count, revision = splitNodeResponse(remaining)
 		}
 		t.responses = append(t.responses, &pb.WatchResponse{
-			Header: t.newHeader(revision), WatchId: w.etcdID, Events: remaining[:count], Fragment: w.fragment && count < len(remaining),
+			Header: t.newHeader(revision), WatchId: w.etcdID, Events: remaining[:count], Fragment: w.fragment &&
+				count < len(remaining),
 		})
 		remaining = remaining[count:]
 	}
@@ -302,7 +315,8 @@ func countFragmentEvents(events []*mvccpb.Event, maxBytes int) int {
 	const maxTagAndLengthBytes = 5
 	size := 0
 	for i, event := range events {
-		if size += proto.Size(event) + maxTagAndLengthBytes; size > maxBytes && i > 0 {
+		size += proto.Size(event) + maxTagAndLengthBytes
+		if size > maxBytes && i > 0 {
 			return i
 		}
 	}

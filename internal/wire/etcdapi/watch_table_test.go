@@ -13,19 +13,30 @@ import (
 func newTestTable() *watchTable { return newLibraryTable(replication.LibraryClientv3) }
 
 func newLibraryTable(library replication.EtcdLibrary) *watchTable {
-	return newWatchTable(func(revision kv.Revision) *pb.ResponseHeader { return &pb.ResponseHeader{Revision: int64(revision)} }, library)
+	return newWatchTable(func(revision kv.Revision) *pb.ResponseHeader {
+		return &pb.ResponseHeader{Revision: int64(revision)}
+	}, library)
 }
 
 func newCreateRequest(start int64) *pb.WatchRequest {
-	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: start, ProgressNotify: true}}}
+	return &pb.WatchRequest{
+		RequestUnion: &pb.WatchRequest_CreateRequest{
+			CreateRequest: &pb.WatchCreateRequest{Key: []byte("k"), StartRevision: start, ProgressNotify: true},
+		},
+	}
 }
 
-var progressRequest = &pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}}
+var progressRequest = &pb.WatchRequest{
+	RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}},
+}
 
 func TestEventHeaderIsAResumePoint(t *testing.T) {
 	table := newTestTable()
 	table.handleRequest(newCreateRequest(2), 100, false)
-	if err := table.handleUpdate(&kv.Update{Watches: []kv.WatchEvents{{ID: 1, Events: []kv.Event{{KV: kv.KeyValue{ModRevision: 7}}}}}}); err != nil {
+	if err := table.handleUpdate(
+		&kv.Update{
+			Watches: []kv.WatchEvents{{ID: 1, Events: []kv.Event{{KV: kv.KeyValue{ModRevision: 7}}}}},
+		}); err != nil {
 		t.Fatal(err)
 	}
 	if revision := table.responses[1].GetHeader().GetRevision(); revision != 7 {
@@ -68,7 +79,8 @@ func TestProgressNeverMovesResumePoint(t *testing.T) {
 					id := kv.WatchID(i + 1)
 					if cursors[i] < head && rapid.Bool().Draw(t, "deliver") {
 						cursors[i]++
-						update.Watches = append(update.Watches, kv.WatchEvents{ID: id, Events: []kv.Event{{KV: kv.KeyValue{ModRevision: cursors[i]}}}})
+						update.Watches = append(update.Watches,
+							kv.WatchEvents{ID: id, Events: []kv.Event{{KV: kv.KeyValue{ModRevision: cursors[i]}}}})
 					}
 					if cursors[i] == head && !caughtUp[i] {
 						caughtUp[i], update.CaughtUp = true, append(update.CaughtUp, id)
@@ -84,7 +96,8 @@ func TestProgressNeverMovesResumePoint(t *testing.T) {
 			for _, response := range table.responses {
 				for i, cursor := range cursors {
 					isProgress := !response.Created && len(response.Events) == 0
-					if isProgress && (response.WatchId == noWatchID || response.WatchId == int64(i)) && response.Header.Revision != int64(cursor) {
+					if isProgress && (response.WatchId == noWatchID || response.WatchId == int64(i)) &&
+						response.Header.Revision != int64(cursor) {
 						t.Fatalf("watch %d at revision %d got progress %d", i, cursor, response.Header.Revision)
 					}
 				}
@@ -98,7 +111,10 @@ func TestProgressRequestWaitsForCatchUpOrIsDropped(t *testing.T) {
 	for name, test := range map[string]struct {
 		starts        []int64
 		expectedCount int
-	}{"no watches": {nil, 0}, "future start": {[]int64{7}, 0}, "catching up": {[]int64{2}, 1}, "from now": {[]int64{0}, 1}} {
+	}{
+		"no watches": {nil, 0}, "future start": {[]int64{7}, 0}, "catching up": {[]int64{2}, 1},
+		"from now": {[]int64{0}, 1},
+	} {
 		table := newTestTable()
 		for _, start := range test.starts {
 			table.handleRequest(newCreateRequest(start), 5, false)
@@ -122,12 +138,16 @@ func TestUncertainEventIsFollowedByAResumePoint(t *testing.T) {
 	table.handleRequest(newCreateRequest(2), gapEnd, false)
 	batch := kv.WatchEvents{ID: 1, Events: []kv.Event{{KV: kv.KeyValue{ModRevision: 7}}}, GapEnd: gapEnd}
 	// The first Progress does not hold for the watch, which has not caught up.
-	for _, update := range []kv.Update{{Watches: []kv.WatchEvents{batch}, Progress: gapEnd}, {CaughtUp: []kv.WatchID{1}, Progress: gapEnd + 1}, {Progress: gapEnd + 2}} {
+	for _, update := range []kv.Update{
+		{Watches: []kv.WatchEvents{batch}, Progress: gapEnd}, {CaughtUp: []kv.WatchID{1}, Progress: gapEnd + 1},
+		{Progress: gapEnd + 2},
+	} {
 		if err := table.handleUpdate(&update); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if len(table.responses) != 3 || table.responses[2].GetHeader().GetRevision() != gapEnd+1 {
-		t.Fatalf("the responses are %v, expected created, the event and progress at revision %d", table.responses, gapEnd+1)
+		t.Fatalf("the responses are %v, expected created, the event and progress at revision %d", table.responses,
+			gapEnd+1)
 	}
 }

@@ -58,7 +58,8 @@ func TestWatchOptions(t *testing.T) {
 
 	_, err = f.Compact(f.ctx, 4)
 	testsupport.RequireNoError(t, err)
-	requireEqual(t, "events at the compaction revision", receiveEvents(t, f.Watch(f.ctx, "k", clientv3.WithRev(4)), 1), "DELETE k=@4")
+	requireEqual(t, "events at the compaction revision", receiveEvents(t, f.Watch(f.ctx, "k", clientv3.WithRev(4)), 1),
+		"DELETE k=@4")
 	compacted := <-f.Watch(f.ctx, "k", clientv3.WithRev(3))
 	requireError(t, compacted.Err(), rpctypes.ErrCompacted)
 	requireEqual(t, "compact revision", compacted.CompactRevision, 4)
@@ -76,7 +77,8 @@ func TestWatchIDsRefusalsAndHalfClose(t *testing.T) {
 		"mvcc: watcher range is empty":                         {Key: key, RangeEnd: key},
 		rpctypes.ErrCompacted.Error():                          {Key: key, StartRevision: -1},
 	} {
-		if response := w.createWatch(request); !response.Canceled || response.WatchId != -1 || response.CancelReason != reason {
+		if response := w.createWatch(request); !response.Canceled || response.WatchId != -1 ||
+			response.CancelReason != reason {
 			t.Fatalf("response = %v, expected a refusal with %q", response, reason)
 		}
 	}

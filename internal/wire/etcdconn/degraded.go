@@ -6,10 +6,12 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// A degraded server has a faulty network while a quorum of its cluster works, so its clients leave without an outage's usual delays.
+// A degraded server has a faulty network while a quorum of its cluster works, so its clients leave without an outage's
+// usual delays.
 const (
 	degradedReason = "this node's network delays its data; see its log"
-	// abortDelay after its GOAWAY, the connection of a clientv3 is reset. The GOAWAY and the answers may be stuck behind a lost packet.
+	// abortDelay after its GOAWAY, the connection of a clientv3 is reset. The GOAWAY and the answers may be stuck
+	// behind a lost packet.
 	abortDelay = 600 * time.Millisecond
 )
 

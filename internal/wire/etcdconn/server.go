@@ -27,8 +27,8 @@ const (
 )
 
 // ServeConnection serves conn with server, as a connection of t. It returns when conn and its calls have ended.
-func (t *Table) ServeConnection(ctx context.Context, server *grpcserver.Server, conn net.Conn, identity security.Identity,
-	account *budget.Account,
+func (t *Table) ServeConnection(ctx context.Context, server *grpcserver.Server, conn net.Conn,
+	identity security.Identity, account *budget.Account,
 ) {
 	c := &connection{caller: Caller{Address: conn.RemoteAddr().String()}, stopSignal: make(chan struct{})}
 	c.host, _, _ = net.SplitHostPort(c.caller.Address)

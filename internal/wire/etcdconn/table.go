@@ -127,7 +127,9 @@ func (t *Table) summarizeConnections() (hosts []replication.HostClients, address
 		}
 	}
 	for key, count := range counts {
-		hosts = append(hosts, replication.HostClients{Host: key.host, Library: key.library, Group: key.group, ConnectionCount: count})
+		hosts = append(hosts, replication.HostClients{
+			Host: key.host, Library: key.library, Group: key.group, ConnectionCount: count,
+		})
 	}
 	slices.SortFunc(hosts, func(a, b replication.HostClients) int {
 		return cmp.Or(cmp.Compare(a.Host, b.Host), cmp.Compare(a.Library, b.Library), cmp.Compare(a.Group, b.Group))

@@ -51,7 +51,8 @@ func TestStoppingServerPacesItsClosesAndRefusesConnections(t *testing.T) {
 			t.Errorf("%d of %d connections remain, expected about half", count, connectionCount)
 		}
 		time.Sleep(maxCloseSpread)
-		if addTestConnection(&table, ""); table.countConnections() != 0 {
+		addTestConnection(&table, "")
+		if table.countConnections() != 0 {
 			t.Errorf("%d connections remain, expected none", table.countConnections())
 		}
 	})
@@ -64,10 +65,12 @@ func TestStoppingGatewayServesAllClientsUntilTheCircuitBreakersOfNpmClose(t *tes
 		addTestConnection(&table, replication.LibraryClientv3)
 		go table.CloseConnections(t.Context())
 		time.Sleep(circuitBreakerPeriod - time.Millisecond)
-		if addTestConnection(&table, ""); table.countConnections() != 3 {
+		addTestConnection(&table, "")
+		if table.countConnections() != 3 {
 			t.Errorf("%d connections are served, expected the 2 existing ones and a new one", table.countConnections())
 		}
-		if time.Sleep(time.Second); table.countConnections() != 0 {
+		time.Sleep(time.Second)
+		if table.countConnections() != 0 {
 			t.Errorf("%d connections remain, expected none", table.countConnections())
 		}
 	})
@@ -82,5 +85,6 @@ func TestKnownIssueNpmClientProlongsTheShutdownOfAGateway(t *testing.T) {
 		table.CloseConnections(t.Context())
 		elapsed = time.Since(start)
 	})
-	testsupport.ExpectFailure(t, "bug-npm-circuit-breaker", elapsed > shutdownTimeout+checkInterval, "the shutdown took %s", elapsed)
+	testsupport.ExpectFailure(t, "bug-npm-circuit-breaker", elapsed > shutdownTimeout+checkInterval,
+		"the shutdown took %s", elapsed)
 }

@@ -85,7 +85,8 @@ func serveHealth(output http.ResponseWriter, request *http.Request) {
 	if request.URL.Query().Get("serializable") != "true" {
 		ctx, cancel := context.WithTimeout(request.Context(), healthTimeout)
 		defer cancel()
-		_, err = pb.NewKVClient(grpcserver.LocalClient{}).Range(ctx, &pb.RangeRequest{Key: []byte("health"), CountOnly: true})
+		_, err = pb.NewKVClient(grpcserver.LocalClient{}).Range(ctx,
+			&pb.RangeRequest{Key: []byte("health"), CountOnly: true})
 	}
 	// A client that may not read the key is denied after a linearizable read.
 	if err != nil && status.Code(err) != codes.PermissionDenied {

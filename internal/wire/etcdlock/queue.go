@@ -89,7 +89,9 @@ func (c *contender) newPutOp(value []byte) *pb.RequestOp {
 }
 
 func (c *contender) newDeleteOp() *pb.RequestOp {
-	return &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: c.key}}}
+	return &pb.RequestOp{
+		Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: c.key}},
+	}
 }
 
 // acquire returns once the key of lease is the holder of name, with the header of a request that has shown that.
@@ -200,7 +202,8 @@ func followEvents(ctx context.Context, visit func(*pb.ResponseHeader, *mvccpb.Ev
 		case err != nil:
 			return err
 		case response.Canceled && response.CancelReason != "":
-			return status.Errorf(codes.ResourceExhausted, "cutover: cannot watch the contenders: %s", response.CancelReason)
+			return status.Errorf(codes.ResourceExhausted, "cutover: cannot watch the contenders: %s",
+				response.CancelReason)
 		case response.Canceled:
 			return nil
 		}

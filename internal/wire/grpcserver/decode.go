@@ -75,7 +75,8 @@ func decompressMessage(compressed []byte) (data []byte, err error) {
 	return data, nil
 }
 
-// measureStructure returns what decoding data takes beyond its length. It stops at an invalid field, which the decoder reports.
+// measureStructure returns what decoding data takes beyond its length. It stops at an invalid field, which the decoder
+// reports.
 func measureStructure(data []byte, message protoreflect.MessageDescriptor, depth int) (size int64, isTooDeep bool) {
 	for isTooDeep = depth > maxDepth; len(data) > 0 && !isTooDeep; {
 		number, wireType, tagBytes := protowire.ConsumeTag(data)

@@ -20,7 +20,9 @@ const (
 )
 
 var (
-	responseHeader = []hpack.HeaderField{{Name: ":status", Value: "200"}, {Name: "content-type", Value: grpcContentType}}
+	responseHeader = []hpack.HeaderField{
+		{Name: ":status", Value: "200"}, {Name: "content-type", Value: grpcContentType},
+	}
 	successTrailer = []hpack.HeaderField{{Name: "grpc-status", Value: "0"}}
 	timeoutUnits   = map[byte]time.Duration{
 		'H': time.Hour, 'M': time.Minute, 'S': time.Second,
@@ -33,7 +35,8 @@ func convertFields(fields []hpack.HeaderField) metadata.MD {
 	converted, values := metadata.MD{}, make([]string, len(fields))
 	for index, field := range fields {
 		switch {
-		case field.IsPseudo() || field.Name == "te" || field.Name == "content-type" || strings.HasPrefix(field.Name, "grpc-"):
+		case field.IsPseudo() || field.Name == "te" || field.Name == "content-type" ||
+			strings.HasPrefix(field.Name, "grpc-"):
 		case converted[field.Name] == nil:
 			values[index] = field.Value
 			converted[field.Name] = values[index : index+1 : index+1]

@@ -58,7 +58,8 @@ func (c *Connection) serveHTTP(output http.ResponseWriter, request *http.Request
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
 		WriteHTTPError(output, http.StatusTooManyRequests, err)
 	case err != nil:
-		WriteHTTPError(output, http.StatusBadRequest, status.Errorf(codes.InvalidArgument, "cutover: read the body: %v", err))
+		WriteHTTPError(output, http.StatusBadRequest,
+			status.Errorf(codes.InvalidArgument, "cutover: read the body: %v", err))
 	default:
 		ctx := metadata.NewIncomingContext(request.Context(), metadata.Pairs("user-agent", request.UserAgent()))
 		request = request.WithContext(context.WithValue(ctx, httpResponseKey{}, response))

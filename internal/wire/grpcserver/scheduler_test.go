@@ -74,7 +74,8 @@ func TestServerRunsUpToItsSlotsAndEveryLaneItsShare(t *testing.T) {
 			if completedCounts[index] < expected {
 				t.Fatalf("lane %d completed %d calls, expected at least %d", index, completedCounts[index], expected)
 			}
-			if l.runningCount+l.parked.Len() != min(backlog, maxBacklog) || l.runningCount < min(backlog, reservedSlotCount) {
+			if l.runningCount+l.parked.Len() != min(backlog, maxBacklog) ||
+				l.runningCount < min(backlog, reservedSlotCount) {
 				t.Fatalf("lane %d runs %d and parks %d calls of %d", index, l.runningCount, l.parked.Len(), backlog)
 			}
 		}
@@ -100,7 +101,8 @@ func TestOnlyALaneBeyondItsShareOfParkedBytesIsRefused(t *testing.T) {
 	s := newScheduler()
 	defer s.workers.Close()
 	var greedy, light lane
-	if count, expected := len(submitTasks(s, &greedy, 2*slotCount, size)), slotCount+maxParkedBytes/size; count != expected {
+	if count, expected := len(submitTasks(s, &greedy, 2*slotCount, size)),
+		slotCount+maxParkedBytes/size; count != expected {
 		t.Errorf("%d calls of the greedy lane were accepted, expected %d", count, expected)
 	}
 	if count := len(submitTasks(s, &light, 20, size)); count != 20 {
@@ -124,8 +126,10 @@ func TestWithdrawnAndAbandonedCallsNeverRun(t *testing.T) {
 		lateCount := len(submitTasks(s, &l, 1, 1))
 		s.releaseSlot(&l)
 		synctest.Wait()
-		if withdrawn.isStarted || !next.isStarted || last.isStarted || !last.isAbandoned || lateCount != 0 || s.parkedBytes != 0 {
-			t.Fatalf("the parked calls ended as %+v, %+v and %+v, and %d were parked later", withdrawn, next, last, lateCount)
+		if withdrawn.isStarted || !next.isStarted || last.isStarted || !last.isAbandoned || lateCount != 0 ||
+			s.parkedBytes != 0 {
+			t.Fatalf("the parked calls ended as %+v, %+v and %+v, and %d were parked later", withdrawn, next, last,
+				lateCount)
 		}
 	})
 }

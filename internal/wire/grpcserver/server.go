@@ -59,7 +59,8 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 	for _, stream := range description.Streams {
 		name := prefix + stream.StreamName
 		s.methods[name] = &method{
-			name: name, service: service, stream: stream.Handler, isRenewal: name == pb.Lease_LeaseKeepAlive_FullMethodName,
+			name: name, service: service, stream: stream.Handler,
+			isRenewal: name == pb.Lease_LeaseKeepAlive_FullMethodName,
 		}
 	}
 }

@@ -40,7 +40,8 @@ func runWithPeer(t *testing.T, test func(*testing.T, *peer)) {
 		clientEnd, serverEnd := net.Pipe()
 		p := &peer{
 			Framer: http2.NewFramer(clientEnd, nil), t: t, pools: budget.New(budget.DefaultLimits),
-			streams: make(chan *Stream, MaxStreamCount), dataBytes: map[uint32]int{}, resets: map[uint32]http2.ErrCode{},
+			streams: make(chan *Stream, MaxStreamCount), dataBytes: map[uint32]int{},
+			resets: map[uint32]http2.ErrCode{},
 		}
 		p.AllowIllegalWrites = true
 		account := p.pools.OpenAccount(func() {})
@@ -63,7 +64,8 @@ func runWithPeer(t *testing.T, test func(*testing.T, *peer)) {
 		clientEnd.Close()
 		synctest.Wait()
 		if used := p.pools.GetUsage().Used; !p.isEnded.Load() || used != initial {
-			t.Errorf("Serve has returned: %t, and %v bytes are charged; expected true and %v", p.isEnded.Load(), used, initial)
+			t.Errorf("Serve has returned: %t, and %v bytes are charged; expected true and %v", p.isEnded.Load(), used,
+				initial)
 		}
 		account.Close()
 		time.Sleep(time.Minute)
@@ -104,7 +106,9 @@ func (p *peer) requireData(id uint32, expected int) {
 
 func TestOutputStaysWithinBothWindows(t *testing.T) {
 	runWithPeer(t, func(t *testing.T, p *peer) {
-		setWindow := func(size uint32) { _ = p.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: size}) }
+		setWindow := func(size uint32) {
+			_ = p.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: size})
+		}
 		setWindow(1000)
 		large, small := p.openStream(1), p.openStream(3)
 		testsupport.RequireNoError(t, large.Write(Part{Data: make([]byte, 200_000)}))
@@ -149,7 +153,8 @@ func TestInputBeyondTheWindowResetsOnlyItsStream(t *testing.T) {
 		}
 		data := <-result
 		synctest.Wait()
-		if _, err := unread.Peek(1); !errors.Is(err, ErrClosed) || len(data) != frameCount*16_000 || len(p.resets) != 1 {
+		if _, err := unread.Peek(1); !errors.Is(err, ErrClosed) || len(data) != frameCount*16_000 ||
+			len(p.resets) != 1 {
 			t.Fatalf("the streams gave %v and %d bytes, and the resets are %v", err, len(data), p.resets)
 		}
 	})
@@ -167,7 +172,8 @@ func TestGracefulCloseServesStreamsInTransitAndThenEnds(t *testing.T) {
 		p.requireData(1, 10)
 		time.Sleep(2 * lingerTimeout)
 		if len(p.goAways) != 2 || p.goAways[1].LastStreamID != 1 || !p.isEnded.Load() {
-			t.Fatalf("the server sent %v, and has closed: %t; expected a second GOAWAY with stream 1", p.goAways, p.isEnded.Load())
+			t.Fatalf("the server sent %v, and has closed: %t; expected a second GOAWAY with stream 1", p.goAways,
+				p.isEnded.Load())
 		}
 	})
 }
@@ -193,18 +199,26 @@ func TestProtocolViolationEndsTheConnectionWithItsCode(t *testing.T) {
 		violate  func(*peer)
 		expected http2.ErrCode
 	}{
-		"even stream":              {func(p *peer) { p.openStream(2) }, http2.ErrCodeProtocol},
-		"large frame":              {func(p *peer) { _ = p.WriteData(1, false, make([]byte, maxFrameBytes+1)) }, http2.ErrCodeFrameSize},
-		"window overflow":          {func(p *peer) { _ = p.WriteWindowUpdate(0, maxWindowBytes) }, http2.ErrCodeFlowControl},
-		"data on an idle stream":   {func(p *peer) { _ = p.WriteData(1, true, nil) }, http2.ErrCodeProtocol},
-		"reset of an idle stream":  {func(p *peer) { _ = p.WriteRSTStream(1, http2.ErrCodeCancel) }, http2.ErrCodeProtocol},
+		"even stream": {func(p *peer) { p.openStream(2) }, http2.ErrCodeProtocol},
+		"large frame": {func(p *peer) {
+			_ = p.WriteData(1, false, make([]byte, maxFrameBytes+1))
+		}, http2.ErrCodeFrameSize},
+		"window overflow": {func(p *peer) {
+			_ = p.WriteWindowUpdate(0, maxWindowBytes)
+		}, http2.ErrCodeFlowControl},
+		"data on an idle stream": {func(p *peer) { _ = p.WriteData(1, true, nil) }, http2.ErrCodeProtocol},
+		"reset of an idle stream": {func(p *peer) {
+			_ = p.WriteRSTStream(1, http2.ErrCodeCancel)
+		}, http2.ErrCodeProtocol},
 		"window of an idle stream": {func(p *peer) { _ = p.WriteWindowUpdate(1, 1) }, http2.ErrCodeProtocol},
 		"decreasing stream ID": {func(p *peer) {
 			p.openStream(5)
 			p.writeFields(3, true, validFields...)
 		}, http2.ErrCodeProtocol},
 		"invalid HPACK": {func(p *peer) {
-			_ = p.WriteHeaders(http2.HeadersFrameParam{StreamID: 1, BlockFragment: []byte{0xff, 0x7f}, EndHeaders: true})
+			_ = p.WriteHeaders(http2.HeadersFrameParam{
+				StreamID: 1, BlockFragment: []byte{0xff, 0x7f}, EndHeaders: true,
+			})
 		}, http2.ErrCodeCompression},
 		"endless header": {func(p *peer) {
 			// Each byte is a field of the static table.
@@ -225,7 +239,8 @@ func TestProtocolViolationEndsTheConnectionWithItsCode(t *testing.T) {
 				test.violate(p)
 				synctest.Wait()
 				if len(p.goAways) != 1 || p.goAways[0].ErrCode != test.expected || !p.isEnded.Load() {
-					t.Fatalf("the server sent %v, and has closed: %t; expected %v", p.goAways, p.isEnded.Load(), test.expected)
+					t.Fatalf("the server sent %v, and has closed: %t; expected %v", p.goAways, p.isEnded.Load(),
+						test.expected)
 				}
 			})
 		})

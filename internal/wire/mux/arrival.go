@@ -7,8 +7,8 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// sessionFragmentBytes is the size of the fragments and batches that a session's client sends. A v1 node sees no frame before
-// the end of its batch, and a probe that waits behind an upload needs an acknowledgement every 300 ms.
+// sessionFragmentBytes is the size of the fragments and batches that a session's client sends. A v1 node sees no frame
+// before the end of its batch, and a probe that waits behind an upload needs an acknowledgement every 300 ms.
 const sessionFragmentBytes = 8 << 10
 
 var clockOrigin = time.Now()
@@ -42,7 +42,8 @@ func (r *arrivalRecorder) recordPart(now time.Time, isReply bool) {
 		r.transferStartedAt = now
 	}
 	r.transferDuration.Store(int64(now.Sub(r.transferStartedAt)))
-	if r.data.setTime(now); isReply {
+	r.data.setTime(now)
+	if isReply {
 		r.replyFragment.setTime(now)
 	}
 }
@@ -53,7 +54,7 @@ func (r *arrivalRecorder) endTransfer() {
 }
 
 func (c *connection) recordFrame(frame Frame) {
-	c.silentTicks.Store(0)
+	c.idleTicks.Store(0)
 	now := time.Now()
 	c.arrivals.anyPart.setTime(now)
 	if frame.Session != 0 && c.multiplexer != nil && c.multiplexer.detector.probedAt.Load() != nil {
@@ -79,18 +80,19 @@ type PartialReadSource interface {
 }
 
 func (c *connection) recordPartialRead() {
-	c.silentTicks.Store(0)
+	c.idleTicks.Store(0)
 	now := time.Now()
 	c.arrivals.anyPart.setTime(now)
 	// The type of the frame is not known yet. One that is this slow is a reply, or delays every reply.
 	c.arrivals.recordPart(now, now.Sub(c.arrivals.frameAt) > kv.ActiveHeartbeatInterval)
 }
 
-// GetArrivals returns when the latest part of any update or reply arrived, and the latest part of an incomplete reply; before the first,
-// each precedes the connection. transferDuration is for how long an incomplete message had then been arriving, or 0.
-// The acknowledgement of a part of a request counts as a part of its reply.
+// GetArrivals returns when the latest part of any update or reply arrived, and the latest part of an incomplete reply;
+// before the first, each precedes the connection. transferDuration is for how long an incomplete message had then been
+// arriving, or 0. The acknowledgement of a part of a request counts as a part of its reply.
 func (c *Client) GetArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration) {
-	return c.arrivals.data.getTime(), c.arrivals.replyFragment.getTime(), time.Duration(c.arrivals.transferDuration.Load())
+	return c.arrivals.data.getTime(), c.arrivals.replyFragment.getTime(),
+		time.Duration(c.arrivals.transferDuration.Load())
 }
 
 // GetLastArrival returns when the latest part of a frame of any type arrived.

@@ -124,14 +124,17 @@ func (a *Assembler) addFrame(frame Frame) (Payload, bool, error) {
 			a.partial = map[Header]*partialMessage{}
 		}
 		meter, isAdmitted := a.admitMessage(frame.Header, int(size+frame.Remaining))
-		current = &partialMessage{payload: Payload{isDiscarded: !isAdmitted}, remaining: size + frame.Remaining, meter: meter}
+		current = &partialMessage{
+			payload: Payload{isDiscarded: !isAdmitted}, remaining: size + frame.Remaining, meter: meter,
+		}
 		a.partial[frame.Header] = current
 		if meter != nil {
 			meter.BeginTransfer()
 		}
 	}
 	if size+frame.Remaining != current.remaining {
-		return Payload{}, false, NewMalformedError("call %d continues with %d bytes; expected %d", frame.ID, size+frame.Remaining, current.remaining)
+		return Payload{}, false, NewMalformedError("call %d continues with %d bytes; expected %d", frame.ID,
+			size+frame.Remaining, current.remaining)
 	}
 	current.payload.appendFragment(frame.Payload, frame.Remaining)
 	if current.meter != nil {
@@ -140,7 +143,8 @@ func (a *Assembler) addFrame(frame Frame) (Payload, bool, error) {
 			current.meter.EndTransfer()
 		}
 	}
-	if current.remaining = frame.Remaining; current.remaining > 0 {
+	current.remaining = frame.Remaining
+	if current.remaining > 0 {
 		return Payload{}, false, nil
 	}
 	delete(a.partial, frame.Header)

@@ -12,7 +12,9 @@ func TestCallTableBehavesAsMap(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var table CallTable[CallID]
 		expected := map[CallID]*CallID{}
-		for _, id := range rapid.SliceOf(rapid.Map(rapid.IntRange(0, 4), func(id int) CallID { return CallID(id) })).Draw(t, "ids") {
+		for _, id := range rapid.SliceOf(rapid.Map(rapid.IntRange(0, 4), func(id int) CallID {
+			return CallID(id)
+		})).Draw(t, "ids") {
 			if table.FindCall(id) != expected[id] || table.IsEmpty() != (len(expected) == 0) {
 				t.Fatalf("the table %+v differs from %v", table, expected)
 			}
@@ -30,8 +32,10 @@ func TestCallTableBehavesAsMap(t *testing.T) {
 		for _, id := range table.TakeCalls() {
 			taken = append(taken, *id)
 		}
-		if slices.Sort(taken); !slices.Equal(taken, slices.Sorted(maps.Keys(expected))) || !table.IsEmpty() {
-			t.Fatalf("TakeCalls returned %v and left %+v; expected the keys of %v and an empty table", taken, table, expected)
+		slices.Sort(taken)
+		if !slices.Equal(taken, slices.Sorted(maps.Keys(expected))) || !table.IsEmpty() {
+			t.Fatalf("TakeCalls returned %v and left %+v; expected the keys of %v and an empty table", taken, table,
+				expected)
 		}
 	})
 }

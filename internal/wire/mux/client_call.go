@@ -76,7 +76,9 @@ func (c *Client) acquireSlots(ctx context.Context, cancelled <-chan struct{}, me
 	return c.slots[method].Acquire(ctx, slotCount)
 }
 
-func (c *Client) registerCall(ctx context.Context, cancelled <-chan struct{}, request Message) (call *clientCall, hasOtherCalls bool, err error) {
+func (c *Client) registerCall(
+	ctx context.Context, cancelled <-chan struct{}, request Message,
+) (call *clientCall, hasOtherCalls bool, err error) {
 	slotCount := CountSlots(request.GetSize())
 	if err := c.acquireSlots(ctx, cancelled, request.Method, slotCount); err != nil {
 		return nil, false, err

@@ -12,7 +12,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// connection is the dialing side of a transport. It detects silence once for all its sessions.
+// connection is the dialing side of a transport. It detects idle timeouts once for all its sessions.
 type connection struct {
 	format    codec.Format
 	transport Transport
@@ -35,16 +35,18 @@ type connection struct {
 	opened   bool
 
 	liveness livenessPolicy
-	// root.mutex guards timer, which is nil if multiplexer detects silence.
-	timer       *time.Timer
-	silentTicks atomic.Int32
-	pingQueued  atomic.Bool
-	arrivals    arrivalRecorder
+	// root.mutex guards timer, which is nil if multiplexer detects idle timeouts.
+	timer      *time.Timer
+	idleTicks  atomic.Int32
+	pingQueued atomic.Bool
+	arrivals   arrivalRecorder
 }
 
 // Open performs the handshake with the server at address, and takes ownership of transport.
 // With a hello the connection is a session; without one it carries replication calls.
-func Open(ctx context.Context, format codec.Format, transport Transport, address string, hello *kv.Hello) (*Client, error) {
+func Open(
+	ctx context.Context, format codec.Format, transport Transport, address string, hello *kv.Hello,
+) (*Client, error) {
 	c := &connection{format: format, transport: transport, address: address}
 	if err := c.performHandshake(ctx, hello); err != nil {
 		return nil, err
@@ -57,7 +59,8 @@ func (c *connection) performHandshake(ctx context.Context, hello *kv.Hello) erro
 	c.outbox.Initialize(c.transport)
 	c.root.initialize(c, c.format, 0, hello != nil)
 	if hello != nil || c.gateway != nil {
-		c.liveness, c.outbox.scheduler.fragmentBytes = getSessionLiveness(cmp.Or(hello, &gatewayHello)), sessionFragmentBytes
+		c.liveness, c.outbox.scheduler.fragmentBytes = getSessionLiveness(cmp.Or(hello, &gatewayHello)),
+			sessionFragmentBytes
 		c.resumeReading = func() {
 			// The receiver then shares the reader's worker. Clients that never park share nothing with each other.
 			c.root.updateArrived.SetPool(&socket.Readers)
@@ -67,7 +70,9 @@ func (c *connection) performHandshake(ctx context.Context, hello *kv.Hello) erro
 	if source, isSource := c.transport.(PartialReadSource); isSource {
 		source.ObservePartialReads(c.recordPartialRead)
 	}
-	opening := &Opening{Hello: hello, Version: version.Current, IsMultiplexed: c.multiplexer != nil, IsToGateway: c.gateway != nil}
+	opening := &Opening{
+		Hello: hello, Version: version.Current, IsMultiplexed: c.multiplexer != nil, IsToGateway: c.gateway != nil,
+	}
 	opening.IsStandby = c.gateway != nil && c.gateway.isStandby
 	c.outbox.SendMessage(EncodeMessage(c.format, Header{Type: FrameOpen}, opening))
 	if c.multiplexer == nil || c.gateway != nil {
@@ -131,7 +136,8 @@ func (c *connection) readMessages() error {
 func (c *connection) getMessageLimit(header Header) (uint64, error) {
 	switch {
 	case header.Session != 0 && (c.multiplexer == nil || !c.opened):
-	case c.gateway != nil && header.Session == 0 && (!c.opened && header.Type == FrameAccept || c.opened && header.Type == FrameState):
+	case c.gateway != nil && header.Session == 0 &&
+		(!c.opened && header.Type == FrameAccept || c.opened && header.Type == FrameState):
 		return maxStateBytes, nil
 	case header.Type == FrameClose, !c.opened && header.Type == FrameAccept, c.opened && header.Type == FrameCredit,
 		header.Type == FrameOffer && header.Session != 0:

@@ -45,7 +45,8 @@ const (
 	FramePong
 	// FrameMarker is echoed by the server as soon as it arrives; see uploadWindow: none.
 	FrameMarker
-	// FrameState is a gateway's heartbeat: none, or a GatewayState that has changed. A client's is empty, and requests the state.
+	// FrameState is a gateway's heartbeat: none, or a GatewayState that has changed. A client's is empty, and requests
+	// the state.
 	FrameState
 	// FrameOffer announces a relayed session's reply, or with call 0 its update, of more than one frame:
 	// the size as a little-endian uint32.
@@ -111,7 +112,8 @@ type Transport interface {
 	ReadFrame() (Frame, error)
 	// ParkRead is that of socket.Parker, for ReadFrame. It invalidates the last payload.
 	ParkRead(resume func()) bool
-	// Close unblocks Write and ReadFrame, and resumes a parked reader. It may be called more than once, from any goroutine.
+	// Close unblocks Write and ReadFrame, and resumes a parked reader. It may be called more than once, from any
+	// goroutine.
 	Close()
 }
 
@@ -128,7 +130,8 @@ type Opening struct {
 	Target      *Target `field:"46"`
 	// IsRelayed marks a session whose messages a gateway passes on. It gets FrameOffer and MethodDeferrable.
 	IsRelayed bool `field:"47"`
-	// IsStandby, with IsToGateway, marks a connection that the client keeps for the failure of another, until its first session.
+	// IsStandby, with IsToGateway, marks a connection that the client keeps for the failure of another, until its first
+	// session.
 	IsStandby bool `field:"48"`
 }
 

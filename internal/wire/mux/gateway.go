@@ -31,7 +31,7 @@ type GatewayState struct {
 	// Topology lists the nodes to which the gateway carries sessions. It must not be modified.
 	// A FrameState omits it if it is unchanged.
 	Topology *replication.Topology `field:"1"`
-	// HeartbeatInterval is the longest silence of the connection. Delay is how late the gateway's frames may be.
+	// HeartbeatInterval is the longest idle time of the connection. Delay is how late the gateway's frames may be.
 	HeartbeatInterval time.Duration `field:"2"`
 	Delay             time.Duration `field:"3"`
 	// IsCutOff is true if the gateway reaches no node, or no serving one for longer than an election takes.
@@ -62,7 +62,9 @@ type Gateway struct {
 
 // OpenGateway is Open for a connection to a gateway. Any other server gives an error.
 // onChange is called on a new goroutine after each later change of the state, and after the connection's end.
-func OpenGateway(ctx context.Context, transport Transport, address string, isStandby bool, onChange func()) (*Gateway, error) {
+func OpenGateway(
+	ctx context.Context, transport Transport, address string, isStandby bool, onChange func(),
+) (*Gateway, error) {
 	g := &Gateway{onChange: onChange, isStandby: isStandby}
 	g.connection.gateway = g
 	if err := g.open(ctx, GatewayFormat, transport, address, MaxGatewaySessionCount); err != nil {
@@ -93,7 +95,8 @@ func (g *Gateway) OpenSession(target Target, hello kv.Hello) (*Client, error) {
 
 func (g *Gateway) acceptState(state *GatewayState) error {
 	if state == nil || state.Topology == nil {
-		return kv.NewError(kv.CodeIncompatible, "the server at %s is no gateway for library sessions", g.connection.address)
+		return kv.NewError(kv.CodeIncompatible, "the server at %s is no gateway for library sessions",
+			g.connection.address)
 	}
 	g.state.Store(state)
 	return nil
@@ -130,11 +133,13 @@ func (g *Gateway) reportChange() {
 
 // carriedState is the part of a Client that only a session of a Gateway uses.
 type carriedState struct {
-	// nodeFlow is the node's latest kv.Flow, and flow the latest that Receive has returned. Both belong to the receiver.
+	// nodeFlow is the node's latest kv.Flow, and flow the latest that Receive has returned. Both belong to the
+	// receiver.
 	nodeFlow, flow kv.Flow
 }
 
-// mergeFlow gives update, which may be nil, the timing of the gateway. It returns a new Update if only that has changed.
+// mergeFlow gives update, which may be nil, the timing of the gateway. It returns a new Update if only that has
+// changed.
 func (s *carriedState) mergeFlow(update *kv.Update, state *GatewayState) *kv.Update {
 	if update != nil && update.Flow != nil {
 		s.nodeFlow, update.Flow = *update.Flow, nil

@@ -15,6 +15,8 @@ const (
 	keyValueOverheadBytes = 56
 	// changeOverheadBytes covers the encoding of a put's replication.Change, apart from its event.
 	changeOverheadBytes = 96
+	// requestOverheadBytes covers the encoding of a put's kv.Request, apart from its key and value.
+	requestOverheadBytes = 128
 )
 
 // EstimateSize returns the capacity to reserve for encoding value. It is 0 unless value carries keys and values.
@@ -23,6 +25,10 @@ func EstimateSize(value any) (size int) {
 	switch value := value.(type) {
 	case *kv.Response:
 		size = estimateResultSize(&value.Result)
+	case *kv.Request:
+		if put := value.Op.Put; put != nil {
+			size = len(put.Key) + len(put.Value) + requestOverheadBytes
+		}
 	case *kv.Update:
 		for _, batch := range value.Watches {
 			size += estimateEventsSize(batch.Events)

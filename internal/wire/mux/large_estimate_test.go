@@ -10,7 +10,9 @@ import (
 )
 
 func TestEstimateCoversPagesOfASeedAndOfChanges(t *testing.T) {
-	pair := kv.KeyValue{Key: make([]byte, 30), Value: make([]byte, 500), CreateRevision: 1 << 20, ModRevision: 1 << 24, Version: 9}
+	pair := kv.KeyValue{
+		Key: make([]byte, 30), Value: make([]byte, 500), CreateRevision: 1 << 20, ModRevision: 1 << 24, Version: 9,
+	}
 	events := slices.Repeat([]kv.Event{{KV: pair}}, 1000)
 	chunk := &replication.SeedChunk{
 		Chunk:     replication.Chunk{Base: slices.Repeat([]kv.KeyValue{pair}, 1000)},
@@ -20,7 +22,8 @@ func TestEstimateCoversPagesOfASeedAndOfChanges(t *testing.T) {
 	batch := &replication.ChangeBatch{Changes: changes, Following: []replication.ChangeBatch{{Changes: changes}}}
 	for _, format := range []codec.Format{codec.V1, codec.V2} {
 		for _, value := range []any{chunk, &replication.StageSeedRequest{Chunk: chunk}, batch} {
-			if estimate, size := EstimateSize(value), len(format.Marshal(value)); estimate < size || estimate > size*3/2 {
+			if estimate, size := EstimateSize(value), len(format.Marshal(value)); estimate < size ||
+				estimate > size*3/2 {
 				t.Errorf("%v, %T: the estimate is %d bytes, and the encoding has %d", format, value, estimate, size)
 			}
 		}

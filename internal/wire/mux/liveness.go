@@ -6,11 +6,11 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// livenessPolicy says how a client detects a silent connection. It counts timer
+// livenessPolicy says how a client detects an unresponsive connection. It counts timer
 // ticks and not elapsed time, so a pause of the client's own process ends nothing.
 type livenessPolicy struct {
 	tickInterval time.Duration
-	// A tick sends a ping after pingTicks silent ticks, and ends the connection after failTicks.
+	// A tick sends a ping after pingTicks idle ticks, and ends the connection after failTicks.
 	pingTicks, failTicks int32
 }
 
@@ -20,7 +20,8 @@ const PingInterval = 500 * time.Millisecond
 // endpointLiveness pings on every tick, so pongs keep arriving however long the round trip is.
 var endpointLiveness = livenessPolicy{tickInterval: PingInterval, pingTicks: 0, failTicks: 4}
 
-// getSessionLiveness returns a policy that costs no message while heartbeats arrive. The client library reacts to those much sooner.
+// getSessionLiveness returns a policy that costs no message while heartbeats arrive. The client library reacts to those
+// much sooner.
 func getSessionLiveness(hello *kv.Hello) livenessPolicy {
 	return livenessPolicy{tickInterval: hello.GetIdleInterval() + kv.IdleHeartbeatInterval, pingTicks: 1, failTicks: 3}
 }
@@ -34,19 +35,20 @@ func (c *connection) scheduleLivenessCheck() {
 }
 
 func (c *connection) checkLiveness() {
-	var silentTicks int32
+	var idleTicks int32
 	select {
 	case <-c.accepted:
-		silentTicks = c.silentTicks.Add(1) - 1
+		idleTicks = c.idleTicks.Add(1) - 1
 	default:
 		// The context of Open bounds the handshake.
 	}
-	if silentTicks >= c.liveness.failTicks {
-		silence := time.Duration(silentTicks) * c.liveness.tickInterval
-		c.root.fail(kv.NewError(kv.CodeUnavailable, "connection to %s has been silent for %s", c.address, silence))
+	if idleTicks >= c.liveness.failTicks {
+		idleTime := time.Duration(idleTicks) * c.liveness.tickInterval
+		c.root.fail(kv.NewError(kv.CodeUnavailable, "connection to %s has been unresponsive for %s", c.address,
+			idleTime))
 		return
 	}
-	if silentTicks >= c.liveness.pingTicks {
+	if idleTicks >= c.liveness.pingTicks {
 		c.SendPing()
 	}
 	c.scheduleLivenessCheck()

@@ -26,11 +26,14 @@ const (
 	MethodRestore
 	// MethodDeclare is MethodExecute for Command.Declaration, which an operator may send.
 	MethodDeclare
-	// MethodOverride is MethodExecute for a Transition with a LongestTTL. v0.2.0 would drop that field, and refuses this method.
+	// MethodOverride is MethodExecute for a Transition with a LongestTTL. v0.2.0 would drop that field, and refuses
+	// this method.
 	MethodOverride
 	MethodForwardWrites
 	// MethodChangeMembers is MethodExecute for Command.Members, which an operator may send.
 	MethodChangeMembers
+	// MethodFreeze is MethodExecute for Command.Freeze, which an operator may send.
+	MethodFreeze
 	// MethodCount exceeds every method.
 	MethodCount
 )
@@ -78,6 +81,7 @@ var methods = [MethodCount]methodSpecification{
 	MethodInit:          {"Init", controlLimits, true},
 	MethodDeclare:       {"Declare", controlLimits, true},
 	MethodChangeMembers: {"ChangeMembers", controlLimits, true},
+	MethodFreeze:        {"Freeze", controlLimits, true},
 	MethodOverride:      {"Override", controlLimits, true},
 	MethodReadBackup:    {"ReadBackup", controlLimits, false},
 	MethodRestore:       {"Restore", bulkLimits, false},

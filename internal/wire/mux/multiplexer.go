@@ -23,12 +23,12 @@ type SessionHandler interface {
 }
 
 // Multiplexer is the dialing side of a connection that carries many sessions. Each has its own Hello, slots, windows
-// and end. They get no heartbeats: the connection detects silence for all. It is safe for concurrent use.
+// and end. They get no heartbeats: the connection detects idle timeouts for all. It is safe for concurrent use.
 type Multiplexer struct {
 	connection      connection
 	maxSessionCount int
 	// detector is unused in a Gateway, which gets heartbeats.
-	detector silenceDetector
+	detector idleDetector
 
 	mutex sync.Mutex
 	// sessions holds each one until the server's FrameClose. It is nil once the connection has ended.
@@ -162,6 +162,9 @@ func (m *Multiplexer) endSessions(reason *kv.Error) {
 
 // Done returns a channel that is closed when the connection has ended.
 func (m *Multiplexer) Done() <-chan struct{} { return m.connection.root.Done() }
+
+// GetLastArrival returns when the latest bytes arrived from the server.
+func (m *Multiplexer) GetLastArrival() time.Time { return m.connection.root.GetLastArrival() }
 
 // Err returns why the connection ended, as a *kv.Error, or nil if it has not.
 func (m *Multiplexer) Err() error { return m.connection.root.Err() }

@@ -13,17 +13,17 @@ import (
 const (
 	// multiplexerPingInterval can be short, because one connection stands for thousands of clients.
 	multiplexerPingInterval = 100 * time.Millisecond
-	// defaultSilenceTimeout applies until Multiplexer.SetSilenceTimeout.
-	defaultSilenceTimeout = 2 * time.Second
-	// A ping may wait behind the messages of a busy connection for pongTimeoutFactor times the silence timeout.
+	// defaultIdleTimeout applies until Multiplexer.SetIdleTimeout.
+	defaultIdleTimeout = 2 * time.Second
+	// A ping may wait behind the messages of a busy connection for pongTimeoutFactor times the idle timeout.
 	pongTimeoutFactor = 5
 	// Pongs come from the server's read loop. Its store has hung if no session gets a message for
-	// probeTimeoutFactor times the silence timeout after a request for progress.
+	// probeTimeoutFactor times the idle timeout after a request for progress.
 	probeTimeoutFactor = 3
 )
 
-// silenceDetector decides when the server of a multiplexed connection has failed. It reads no clock.
-type silenceDetector struct {
+// idleDetector decides when the server of a multiplexed connection has failed. It reads no clock.
+type idleDetector struct {
 	timeout atomic.Int64
 	// pingedAt is the time of the oldest ping without an answer, or zero.
 	pingedAt  time.Time
@@ -33,16 +33,17 @@ type silenceDetector struct {
 }
 
 // initialize takes the duration of the handshake as the first round trip.
-func (d *silenceDetector) initialize(now time.Time, handshakeDuration time.Duration) {
-	d.timeout.Store(int64(defaultSilenceTimeout))
+func (d *idleDetector) initialize(now time.Time, handshakeDuration time.Duration) {
+	d.timeout.Store(int64(defaultIdleTimeout))
 	d.roundTrip = peak.Estimate{HalfLife: 2 * time.Second, MaxGrowth: HandshakeTimeout}
 	d.roundTrip.RecordSample(now, handshakeDuration)
 	d.roundTrip.MaxGrowth = multiplexerPingInterval
 }
 
-// checkServer precedes each ping, and returns for how long the server has been silent, or 0 if it has not failed.
-// All input up to readUntil has been read. arrivedAt is the time of the latest frame, and pongAt that of the latest pong.
-func (d *silenceDetector) checkServer(now, readUntil, arrivedAt, pongAt time.Time) (silence time.Duration) {
+// checkServer precedes each ping, and returns for how long the server has been unresponsive, or 0 if it has not failed.
+// All input up to readUntil has been read. arrivedAt is the time of the latest frame, and pongAt that of the latest
+// pong.
+func (d *idleDetector) checkServer(now, readUntil, arrivedAt, pongAt time.Time) (idleTime time.Duration) {
 	if d.pingedAt.IsZero() || pongAt.After(d.pingedAt) {
 		if !d.pingedAt.IsZero() {
 			d.roundTrip.RecordSample(now, pongAt.Sub(d.pingedAt))
@@ -58,15 +59,16 @@ func (d *silenceDetector) checkServer(now, readUntil, arrivedAt, pongAt time.Tim
 }
 
 // checkStore is checkServer for the last request for progress.
-func (d *silenceDetector) checkStore(readUntil time.Time) (silence time.Duration) {
-	if probedAt := d.probedAt.Load(); probedAt != nil && readUntil.Sub(*probedAt) > probeTimeoutFactor*time.Duration(d.timeout.Load()) {
+func (d *idleDetector) checkStore(readUntil time.Time) (idleTime time.Duration) {
+	if probedAt := d.probedAt.Load(); probedAt != nil &&
+		readUntil.Sub(*probedAt) > probeTimeoutFactor*time.Duration(d.timeout.Load()) {
 		return readUntil.Sub(*probedAt)
 	}
 	return 0
 }
 
-// SetSilenceTimeout sets for how long, beyond two recent round trips, the server may send nothing after a ping.
-func (m *Multiplexer) SetSilenceTimeout(timeout time.Duration) {
+// SetIdleTimeout sets for how long, beyond two recent round trips, the server may send nothing after a ping.
+func (m *Multiplexer) SetIdleTimeout(timeout time.Duration) {
 	m.detector.timeout.Store(int64(timeout))
 }
 
@@ -83,12 +85,12 @@ func (m *Multiplexer) runPings(conn net.Conn) {
 		}
 		now := time.Now()
 		readUntil := now.Add(-socket.GetInputLag())
-		silence := m.detector.checkServer(now, readUntil, c.root.GetLastArrival(), c.root.GetLastPong())
-		silence = max(silence, m.detector.checkStore(readUntil))
+		idleTime := m.detector.checkServer(now, readUntil, c.root.GetLastArrival(), c.root.GetLastPong())
+		idleTime = max(idleTime, m.detector.checkStore(readUntil))
 		// The input lag misses a read loop that waits for a lock, whose holder is in the run queue.
-		if silence > 0 && !socket.HasUnreadData(conn) {
+		if idleTime > 0 && !socket.HasUnreadData(conn) {
 			c.root.fail(kv.NewError(kv.CodeUnavailable,
-				"connection to %s has been silent for %s", c.address, silence.Round(time.Millisecond)))
+				"connection to %s has been unresponsive for %s", c.address, idleTime.Round(time.Millisecond)))
 		}
 		c.SendPing()
 	}

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-func TestSilenceDetectorNeedsReadInputAndAnUnansweredPing(t *testing.T) {
+func TestIdleTimeDetectorNeedsReadInputAndAnUnansweredPing(t *testing.T) {
 	const timeout, tickLimit = 350 * time.Millisecond, 100
 	for name, test := range map[string]struct {
 		hasFrames, hasPongs bool
@@ -14,12 +14,12 @@ func TestSilenceDetectorNeedsReadInputAndAnUnansweredPing(t *testing.T) {
 		expectedTick int
 	}{
 		"healthy":         {hasFrames: true, hasPongs: true, expectedTick: tickLimit},
-		"silent":          {expectedTick: 4},
+		"unresponsive":    {expectedTick: 4},
 		"unread input":    {inputLag: 2 * time.Second, expectedTick: 24},
 		"long round trip": {handshake: 200 * time.Millisecond, expectedTick: 7},
 		"one direction":   {hasFrames: true, expectedTick: 18},
 	} {
-		var detector silenceDetector
+		var detector idleDetector
 		now := time.Unix(1000, 0)
 		arrivedAt, pongAt, tick := now, now, 0
 		detector.initialize(now, test.handshake)

@@ -60,7 +60,8 @@ func (o *Outbox) FlushInBatch() {
 // SendMessage queues next. It never blocks, and drops next if the outbox is closed.
 func (o *Outbox) SendMessage(next Message) {
 	o.mutex.Lock()
-	if o.closed || o.flushing || !o.scheduler.isEmpty() || !o.scheduler.window.isOpen() || next.GetSize() > MaxFragmentBytes {
+	if o.closed || o.flushing || !o.scheduler.isEmpty() || !o.scheduler.window.isOpen() ||
+		next.GetSize() > MaxFragmentBytes {
 		o.mutex.Unlock()
 		o.QueueMessage(next)
 		o.flushQueue()

@@ -36,8 +36,10 @@ func TestRunnableSendersShareWrites(t *testing.T) {
 		senders.Go(func() { shared.SendMessageInBatch(Message{Header: Header{Type: FrameReply, ID: id}}) })
 	}
 	senders.Wait()
-	if shared.flushes.Wait(); transport.frameCount != senderCount || transport.writeCount > senderCount/4 {
-		t.Fatalf("%d frames took %d writes; expected %d in at most %d", transport.frameCount, transport.writeCount, senderCount, senderCount/4)
+	shared.flushes.Wait()
+	if transport.frameCount != senderCount || transport.writeCount > senderCount/4 {
+		t.Fatalf("%d frames took %d writes; expected %d in at most %d", transport.frameCount, transport.writeCount,
+			senderCount, senderCount/4)
 	}
 }
 

@@ -23,7 +23,8 @@ func NewRelayedMessage(header Header, body Payload) Message {
 // NewOffer returns the FrameOffer of offered. It has no priority, so that it follows the session's previous update.
 func NewOffer(offered Message) Message {
 	payload := binary.LittleEndian.AppendUint32(nil, uint32(offered.GetSize()))
-	return NewRelayedMessage(Header{Type: FrameOffer, Session: offered.Session, ID: offered.ID}, Payload{lastBlock: payload})
+	return NewRelayedMessage(Header{Type: FrameOffer, Session: offered.Session, ID: offered.ID},
+		Payload{lastBlock: payload})
 }
 
 // ParseOffer returns the size that the payload of a FrameOffer announces.

@@ -3,7 +3,6 @@ package mux
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
@@ -11,15 +10,12 @@ import (
 )
 
 const (
-	// A batch holds about batchBytes of whole messages, and then the bytes of fragmentsPerBatch fragments of MaxFragmentBytes.
+	// A batch holds about batchBytes of whole messages, and then the bytes of fragmentsPerBatch fragments of
+	// MaxFragmentBytes.
 	batchBytes        = 64 << 10
 	fragmentsPerBatch = 4
-	maxPooledBytes    = 8 << 20
 	maxSpareBytes     = 16 << 10
 )
-
-// payloadPool holds the buffers of outgoing messages, which no decoded value aliases.
-var payloadPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Message is an encoded outgoing message.
 type Message struct {
@@ -27,7 +23,7 @@ type Message struct {
 	Priority bool
 	// Receipt may be nil.
 	Receipt Receipt
-	// payload comes from payloadPool, or is nil.
+	// payload comes from acquirePayload, or is nil.
 	payload *[]byte
 	// relayed, unless nil, replaces payload.
 	relayed *Payload
@@ -52,10 +48,7 @@ func (f ReceiptFunc) RecordFrame(_ int, isLast bool) {
 
 // EncodeMessage returns a message whose payload is value, a pointer to a struct.
 func EncodeMessage(format codec.Format, header Header, value any) Message {
-	payload := payloadPool.Get().(*[]byte)
-	if size := EstimateSize(value); size > cap(*payload) {
-		*payload = make([]byte, 0, size)
-	}
+	payload := acquirePayload(EstimateSize(value))
 	*payload = format.Append((*payload)[:0], value)
 	return Message{Header: header, payload: payload}
 }
@@ -98,7 +91,7 @@ func (m *Message) trimPayload() {
 	if m.payload != nil && cap(*m.payload) > 2*len(*m.payload)+maxSpareBytes && cap(*m.payload) <= maxPooledBytes {
 		pooled := m.payload
 		m.payload = new(slices.Clone(*pooled))
-		payloadPool.Put(pooled)
+		releasePayload(pooled)
 	}
 }
 
@@ -115,7 +108,8 @@ type transfer struct {
 // Messages that have the same orderKey and no priority stay in order.
 type scheduler struct {
 	appendFrame func(batch []byte, frame Frame) []byte
-	// fragmentBytes, unless 0, replaces MaxFragmentBytes as the size of a fragment, and interrupts a batch at that size.
+	// fragmentBytes, unless 0, replaces MaxFragmentBytes as the size of a fragment, and interrupts a batch at that
+	// size.
 	fragmentBytes int
 	// window, which may be nil, limits the frames without priority.
 	window *uploadWindow
@@ -126,7 +120,8 @@ type scheduler struct {
 	transfersByKey map[orderKey]*transfer
 	turn           int
 	queuedBytes    int
-	// These count the bytes of a batch that was interrupted. The next continues it, so that neither kind starves the other.
+	// These count the bytes of a batch that was interrupted. The next continues it, so that neither kind starves the
+	// other.
 	roundMessageBytes, roundFragmentBytes int
 }
 
@@ -162,7 +157,8 @@ func (s *scheduler) fillBatch(batch []byte) []byte {
 	hasRoom := func() bool {
 		return s.window.isOpen() && (s.fragmentBytes == 0 || len(batch)-priorityEnd < s.fragmentBytes)
 	}
-	for s.roundFragmentBytes == 0 && s.roundMessageBytes < batchBytes && len(batch) < batchBytes && !s.normal.IsEmpty() && hasRoom() {
+	for s.roundFragmentBytes == 0 && s.roundMessageBytes < batchBytes && len(batch) < batchBytes &&
+		!s.normal.IsEmpty() && hasRoom() {
 		next, start := s.normal.PopFront(), len(batch)
 		if earlier := s.transfersByKey[next.getOrderKey()]; earlier != nil {
 			earlier.followers = append(earlier.followers, next)
@@ -172,7 +168,8 @@ func (s *scheduler) fillBatch(batch []byte) []byte {
 		s.roundMessageBytes += len(batch) - start
 	}
 	fragmentBytes := cmp.Or(s.fragmentBytes, MaxFragmentBytes)
-	for ; s.roundFragmentBytes < fragmentsPerBatch*MaxFragmentBytes && len(s.transfers) > 0; s.roundFragmentBytes += fragmentBytes {
+	for ; s.roundFragmentBytes < fragmentsPerBatch*MaxFragmentBytes &&
+		len(s.transfers) > 0; s.roundFragmentBytes += fragmentBytes {
 		if !hasRoom() {
 			return batch
 		}
@@ -185,7 +182,8 @@ func (s *scheduler) fillBatch(batch []byte) []byte {
 // appendMarkedFrame appends frame, and the markers that the window requires after it.
 func (s *scheduler) appendMarkedFrame(batch []byte, frame Frame, hasPriority bool) []byte {
 	start := len(batch)
-	if batch = s.appendFrame(batch, frame); s.window != nil && !hasPriority {
+	batch = s.appendFrame(batch, frame)
+	if s.window != nil && !hasPriority {
 		for range s.window.recordFrame(time.Now(), len(batch)-start) {
 			batch = s.appendFrame(batch, Frame{Header: Header{Type: FrameMarker}})
 		}
@@ -216,7 +214,8 @@ func (s *scheduler) appendFragment(batch []byte, fragmentBytes int) []byte {
 	size := min(len(block), fragmentBytes)
 	current.offset += size
 	remaining := current.GetSize() - current.offset
-	batch = s.appendMarkedFrame(batch, Frame{Header: current.Header, Remaining: uint64(remaining), Payload: block[:size]}, current.Priority)
+	batch = s.appendMarkedFrame(batch,
+		Frame{Header: current.Header, Remaining: uint64(remaining), Payload: block[:size]}, current.Priority)
 	current.recordFrame(size, remaining == 0)
 	if remaining == 0 {
 		s.transfers = slices.Delete(s.transfers, s.turn, s.turn+1)
@@ -229,8 +228,8 @@ func (s *scheduler) appendFragment(batch []byte, fragmentBytes int) []byte {
 
 func (s *scheduler) finishMessage(sent Message) {
 	s.queuedBytes -= sent.GetSize()
-	if sent.payload != nil && cap(*sent.payload) <= maxPooledBytes {
-		payloadPool.Put(sent.payload)
+	if sent.payload != nil {
+		releasePayload(sent.payload)
 	}
 }
 

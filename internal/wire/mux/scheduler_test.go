@@ -40,7 +40,9 @@ func TestSchedulerAndAssemblerAgree(t *testing.T) {
 				t.Fatalf("a batch has %d bytes", size)
 			}
 		}
-		sizes := rapid.SampledFrom([]int{0, 1, 500, MaxFragmentBytes, MaxFragmentBytes + 1, 3 * MaxFragmentBytes, 150_000})
+		sizes := rapid.SampledFrom([]int{
+			0, 1, 500, MaxFragmentBytes, MaxFragmentBytes + 1, 3 * MaxFragmentBytes, 150_000,
+		})
 		for i := range rapid.IntRange(1, 60).Draw(t, "message count") {
 			next := newTestMessage(CallID(rapid.IntRange(0, 20).Draw(t, "id")), sizes.Draw(t, "size"), byte(i), false)
 			if rapid.Bool().Draw(t, "priority") {
@@ -105,7 +107,10 @@ func FuzzAssembler(f *testing.F) {
 	f.Fuzz(func(t *testing.T, input []byte) {
 		incoming, announced := newUnlimitedAssembler(), map[Header]int{}
 		for ; len(input) >= 4; input = input[4:] {
-			frame := Frame{Header: Header{Type: FrameType(input[0]), ID: CallID(input[1])}, Remaining: uint64(input[2]), Payload: make([]byte, input[3])}
+			frame := Frame{
+				Header: Header{Type: FrameType(input[0]), ID: CallID(input[1])}, Remaining: uint64(input[2]),
+				Payload: make([]byte, input[3]),
+			}
 			if announced[frame.Header] == 0 {
 				announced[frame.Header] = int(frame.Remaining) + len(frame.Payload)
 			}
@@ -151,6 +156,7 @@ func TestDroppedSessionKeepsOnlyItsStartedTransferAndItsClose(t *testing.T) {
 		outgoing.fillBatch(nil)
 	}
 	if expected := []Header{started, closing, other}; !slices.Equal(completed, expected) || outgoing.queuedBytes != 0 {
-		t.Errorf("the messages are %+v with %d bytes left; expected %+v and none", completed, outgoing.queuedBytes, expected)
+		t.Errorf("the messages are %+v with %d bytes left; expected %+v and none", completed, outgoing.queuedBytes,
+			expected)
 	}
 }

@@ -17,9 +17,10 @@ const (
 	initialMarkersPerSecond = 12
 )
 
-// uploadWindow bounds the time for which a priority message waits behind the bytes that a proxy or a router has buffered.
-// The server echoes each marker. The window grows while the round trip is within maxDelay of the shortest one, and otherwise
-// shrinks. A nil window is always open. See journal/bug-renewals-wait-behind-buffered-upload.md.
+// uploadWindow bounds the time for which a priority message waits behind the bytes that a proxy or a router has
+// buffered. The server echoes each marker. The window grows while the round trip is within maxDelay of the shortest
+// one, and otherwise shrinks. A nil window is always open. See
+// journal/bugs/bug-renewals-wait-behind-buffered-upload.md.
 type uploadWindow struct {
 	maxDelay time.Duration
 	// unmarkedBytes counts the bytes after the last marker.
@@ -71,8 +72,10 @@ func (w *uploadWindow) recordEcho(now time.Time) error {
 	if w.minRoundTrip == 0 || roundTrip < w.minRoundTrip {
 		w.minRoundTrip = roundTrip
 	}
-	// At the rate of this round trip, fittingCount markers would be delayed by maxDelay. Only a window that is in use grows.
-	fittingCount := int(min(float64(w.minRoundTrip+w.maxDelay)/float64(roundTrip), 2)*float64(oldest.inFlightCount) + 0.5)
+	// At the rate of this round trip, fittingCount markers would be delayed by maxDelay. Only a window that is in use
+	// grows.
+	fittingCount := int(min(float64(w.minRoundTrip+w.maxDelay)/float64(roundTrip), 2)*float64(oldest.inFlightCount) +
+		0.5)
 	extraCount := min(max(fittingCount, minWindowMarkers), maxWindowMarkers) - minWindowMarkers
 	if roundTrip > w.minRoundTrip+w.maxDelay {
 		w.extraMarkerCount = min(w.extraMarkerCount, extraCount)

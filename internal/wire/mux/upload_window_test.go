@@ -8,8 +8,11 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// simulateUpload sends size bytes over a link with an unbounded buffer. It returns the time of the last echo, and the longest wait in that buffer.
-func simulateUpload(t *testing.T, w *uploadWindow, now time.Time, size, bytesPerSecond int, roundTrip time.Duration) (_ time.Time, maxWait time.Duration) {
+// simulateUpload sends size bytes over a link with an unbounded buffer. It returns the time of the last echo, and the
+// longest wait in that buffer.
+func simulateUpload(
+	t *testing.T, w *uploadWindow, now time.Time, size, bytesPerSecond int, roundTrip time.Duration,
+) (_ time.Time, maxWait time.Duration) {
 	var echoTimes []time.Time
 	for idleAt := now; size > 0 || len(echoTimes) > 0; {
 		if size > 0 && w.isOpen() {
@@ -40,7 +43,8 @@ func TestUploadWindowBoundsTheDelayAndFillsTheLink(t *testing.T) {
 			// At 1 s, the window grows by 37.5% in a round trip, and needs 16 of them to reach 10 MB.
 			durationLimit := transferSeconds*time.Second*21/20 + 16*roundTrip
 			if maxWait > waitLimit || now.Sub(start) > durationLimit {
-				t.Errorf("%d B/s, round trip %v: wait %v and duration %v, expected at most %v and %v", bytesPerSecond, roundTrip, maxWait, now.Sub(start), waitLimit, durationLimit)
+				t.Errorf("%d B/s, round trip %v: wait %v and duration %v, expected at most %v and %v", bytesPerSecond,
+					roundTrip, maxWait, now.Sub(start), waitLimit, durationLimit)
 			}
 		}
 	}
@@ -63,15 +67,18 @@ func TestFullUploadWindowPassesOnlyPriorityAndStarvesNothing(t *testing.T) {
 		for outgoing.canFillBatch() {
 			outgoing.fillBatch(nil)
 		}
-		if limit := (minWindowMarkers + echoCount + 1) * markerBytes; sentBytes[largeID]+sentBytes[smallID] > limit || sentBytes[priorityID] != echoCount+1 {
-			t.Fatalf("bytes by ID after %d echoes are %v, expected every priority message and at most %d more", echoCount, sentBytes, limit)
+		if limit := (minWindowMarkers + echoCount + 1) * markerBytes; sentBytes[largeID]+sentBytes[smallID] > limit ||
+			sentBytes[priorityID] != echoCount+1 {
+			t.Fatalf("bytes by ID after %d echoes are %v, expected every priority message and at most %d more",
+				echoCount, sentBytes, limit)
 		}
 		if err := outgoing.window.recordEcho(time.Now()); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if min(sentBytes[largeID], sentBytes[smallID]) < 2*batchBytes {
-		t.Errorf("bytes by ID are %v, expected at least %d of both the large and the small messages", sentBytes, 2*batchBytes)
+		t.Errorf("bytes by ID are %v, expected at least %d of both the large and the small messages", sentBytes,
+			2*batchBytes)
 	}
 }
 
@@ -87,18 +94,22 @@ func TestUploadWindowOfALongLeaseStartsLarger(t *testing.T) {
 		start := time.Unix(0, 0)
 		end, _ := simulateUpload(t, &uploadWindow{maxDelay: ttl / 8}, start, 1536<<10, 100_000_000, roundTrip)
 		if count := int(end.Sub(start) / roundTrip); count != expectedCount {
-			t.Errorf("the largest request takes %d round trips with a TTL of %v, expected %d", count, ttl, expectedCount)
+			t.Errorf("the largest request takes %d round trips with a TTL of %v, expected %d", count, ttl,
+				expectedCount)
 		}
 		// A renewal times out after a third of the TTL.
-		if _, maxWait := simulateUpload(t, &uploadWindow{maxDelay: ttl / 8}, start, 20_000_000, 100_000, roundTrip); maxWait+roundTrip > ttl/3 {
-			t.Errorf("a renewal waits %v at 100 kB/s with a TTL of %v, expected at most %v", maxWait, ttl, ttl/3-roundTrip)
+		if _, maxWait := simulateUpload(t, &uploadWindow{maxDelay: ttl / 8}, start, 20_000_000, 100_000,
+			roundTrip); maxWait+roundTrip > ttl/3 {
+			t.Errorf("a renewal waits %v at 100 kB/s with a TTL of %v, expected at most %v", maxWait, ttl,
+				ttl/3-roundTrip)
 		}
 	}
 }
 
 func TestKnownIssueUploadWindowDelaysAPutOnADistantLink(t *testing.T) {
 	start := time.Unix(0, 0)
-	end, _ := simulateUpload(t, &uploadWindow{maxDelay: 375 * time.Millisecond}, start, 1_400_000, 100_000_000, 400*time.Millisecond)
+	end, _ := simulateUpload(t, &uploadWindow{maxDelay: 375 * time.Millisecond}, start, 1_400_000, 100_000_000,
+		400*time.Millisecond)
 	testsupport.ExpectFailure(t, "bug-renewals-wait-behind-buffered-upload", end.Sub(start) > 2*time.Second,
 		"the upload takes over 2 s (%v) on a link with spare capacity", end.Sub(start))
 }

@@ -128,7 +128,8 @@ func (b *Inbox) PopPayload() (Payload, bool) {
 	cost := GetWindowCost(body.GetSize())
 	b.queuedBytes -= cost
 	var granted int64
-	if b.consumedBytes += cost; b.consumedBytes >= b.windowBytes/2 {
+	b.consumedBytes += cost
+	if b.consumedBytes >= b.windowBytes/2 {
 		granted, b.consumedBytes = b.consumedBytes, 0
 	}
 	b.mutex.Unlock()

@@ -7,9 +7,12 @@ import (
 
 const (
 	// A connection with more than maxUnpacedSessionCount sessions starts at most one write in each
-	// writeInterval. A gateway with as many clients reads them at that interval too. See journal/gateway-batches.md.
+	// minWriteInterval. A gateway with as many clients reads them at that interval too. See journal/gateway-batches.md.
 	maxUnpacedSessionCount = 256
-	writeInterval          = time.Millisecond
+	minWriteInterval       = time.Millisecond
+	// writeSpacing is the share of the interval that each gateway adds, so that a node's packets do not grow with
+	// their number.
+	writeSpacing = 125 * time.Microsecond
 )
 
 // WritePacer bounds the packets that one end of a multiplexed connection sends. A message after a pause does not wait.
@@ -23,8 +26,9 @@ type WritePacer struct {
 	isWaiting bool
 }
 
-// TakeTurn follows Outbox.QueueMessage. It returns true if the caller must flush, and false if a timer will.
-func (p *WritePacer) TakeTurn(sessionCount int) bool {
+// TakeToken follows Outbox.QueueMessage. It returns true if the caller must flush, and false if a timer will.
+// sessionCount is that of the connection, and gatewayCount that of the site.
+func (p *WritePacer) TakeToken(sessionCount, gatewayCount int) bool {
 	if sessionCount <= maxUnpacedSessionCount {
 		return true
 	}
@@ -34,7 +38,7 @@ func (p *WritePacer) TakeTurn(sessionCount int) bool {
 		return false
 	}
 	now := time.Now()
-	wait := writeInterval - now.Sub(p.flushedAt)
+	wait := max(minWriteInterval, time.Duration(gatewayCount)*writeSpacing) - now.Sub(p.flushedAt)
 	switch {
 	case wait <= 0:
 		p.flushedAt = now

@@ -47,8 +47,10 @@ type Backend struct {
 // closed the listener and the connections, and every call to backend has returned.
 func Serve(ctx context.Context, format codec.Format, listener net.Listener, backend Backend) error {
 	server := muxserver.NewServer(format, muxserver.Backend{
-		Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status, Logger: backend.Logger, Budgets: backend.Budgets,
-		GetRequiredVersion: backend.GetRequiredVersion, OlderGatewayCount: backend.OlderGatewayCount, Proxy: backend.Proxy,
+		Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status,
+		Logger: backend.Logger, Budgets: backend.Budgets,
+		GetRequiredVersion: backend.GetRequiredVersion, OlderGatewayCount: backend.OlderGatewayCount,
+		Proxy: backend.Proxy,
 	})
 	defer server.Close()
 	switch format {

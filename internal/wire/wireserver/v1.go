@@ -17,14 +17,18 @@ import (
 
 // serveV1 serves gRPC on listener until ctx ends, and passes the Connect streams to server.
 // register, if set, adds etcd's services, which get its JSON API too. table, if set, holds their connections.
-func serveV1(ctx context.Context, listener net.Listener, server *muxserver.Server, register func(grpc.ServiceRegistrar), table *etcdconn.Table) error {
+func serveV1(
+	ctx context.Context, listener net.Listener, server *muxserver.Server, register func(grpc.ServiceRegistrar),
+	table *etcdconn.Table,
+) error {
 	if table == nil {
 		table = &etcdconn.Table{}
 	}
 	stockServer := grpcserver.New()
 	defer stockServer.Close()
 	stockServer.RegisterService(&grpc.ServiceDesc{
-		ServiceName: wirev1.ServiceName, Streams: []grpc.StreamDesc{{StreamName: wirev1.StreamName, Handler: serveStream}},
+		ServiceName: wirev1.ServiceName,
+		Streams:     []grpc.StreamDesc{{StreamName: wirev1.StreamName, Handler: serveStream}},
 	}, server)
 	if register != nil {
 		register(stockServer)

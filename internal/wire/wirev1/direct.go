@@ -50,13 +50,18 @@ func encodeOpening(settings []http2.Setting, headers ...string) string {
 		_ = encoder.WriteField(hpack.HeaderField{Name: headers[i], Value: headers[i+1]})
 	}
 	framer := http2.NewFramer(&frames, nil)
-	_ = framer.WriteSettings(append(settings, http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindowBytes})...)
+	_ = framer.WriteSettings(append(settings,
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: receiveWindowBytes})...)
 	_ = framer.WriteWindowUpdate(0, receiveWindowBytes-initialWindowBytes)
-	_ = framer.WriteHeaders(http2.HeadersFrameParam{StreamID: connectStreamID, BlockFragment: block.Bytes(), EndHeaders: true})
+	_ = framer.WriteHeaders(http2.HeadersFrameParam{
+		StreamID: connectStreamID, BlockFragment: block.Bytes(), EndHeaders: true,
+	})
 	return frames.String()
 }
 
-func appendFrameHeader(output []byte, length int, frameType http2.FrameType, flags http2.Flags, streamID uint32) []byte {
+func appendFrameHeader(
+	output []byte, length int, frameType http2.FrameType, flags http2.Flags, streamID uint32,
+) []byte {
 	output = append(output, byte(length>>16), byte(length>>8), byte(length), byte(frameType), byte(flags))
 	return binary.BigEndian.AppendUint32(output, streamID)
 }

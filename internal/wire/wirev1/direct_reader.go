@@ -44,7 +44,8 @@ func (r *directReader) readMessage() ([]byte, error) {
 	}
 	size := binary.BigEndian.Uint32(header[1:])
 	if header[0] != 0 || size > MaxMessageBytes {
-		return nil, mux.NewMalformedError("gRPC message has flags %d and %d bytes; expected 0 and at most %d", header[0], size, MaxMessageBytes)
+		return nil, mux.NewMalformedError("gRPC message has flags %d and %d bytes; expected 0 and at most %d",
+			header[0], size, MaxMessageBytes)
 	}
 	return r.readStream(int(size))
 }
@@ -100,7 +101,8 @@ func (r *directReader) readHTTP2Frame() error {
 	}
 	r.source.Discard(len(frame))
 	// Our peers send DATA without flags, which is the only frequent frame.
-	if http2.FrameType(frame[3]) == http2.FrameData && frame[4] == 0 && binary.BigEndian.Uint32(frame[5:]) == connectStreamID {
+	if http2.FrameType(frame[3]) == http2.FrameData && frame[4] == 0 &&
+		binary.BigEndian.Uint32(frame[5:]) == connectStreamID {
 		return r.acceptData(frame[frameHeaderBytes:], length)
 	}
 	if http2.FrameType(frame[3]) == http2.FrameContinuation {
@@ -116,7 +118,8 @@ func (r *directReader) readHTTP2Frame() error {
 func (r *directReader) handleHTTP2Frame(parsed http2.Frame) error {
 	header := parsed.Header()
 	if header.StreamID > connectStreamID {
-		return mux.NewMalformedError("HTTP/2 frame is for stream %d; expected only stream %d", header.StreamID, connectStreamID)
+		return mux.NewMalformedError("HTTP/2 frame is for stream %d; expected only stream %d", header.StreamID,
+			connectStreamID)
 	}
 	switch frame := parsed.(type) {
 	case *http2.DataFrame:
@@ -148,7 +151,8 @@ func (r *directReader) handleHTTP2Frame(parsed http2.Frame) error {
 // acceptData takes the data of a DATA frame, whose length includes any padding.
 func (r *directReader) acceptData(data []byte, length int) error {
 	r.data = data
-	if r.unacknowledgedBytes += uint32(length); r.unacknowledgedBytes < windowUpdateBytes {
+	r.unacknowledgedBytes += uint32(length)
+	if r.unacknowledgedBytes < windowUpdateBytes {
 		return nil
 	}
 	increment := binary.BigEndian.AppendUint32(nil, r.unacknowledgedBytes)
@@ -159,7 +163,8 @@ func (r *directReader) acceptData(data []byte, length int) error {
 }
 
 func (r *directReader) acceptHeaders(fragment []byte, isLast bool) error {
-	if r.headerBlocks = append(r.headerBlocks, fragment...); len(r.headerBlocks) > maxHeaderBytes {
+	r.headerBlocks = append(r.headerBlocks, fragment...)
+	if len(r.headerBlocks) > maxHeaderBytes {
 		return mux.NewMalformedError("HTTP/2 headers exceed %d bytes", maxHeaderBytes)
 	}
 	r.ended = r.streamEnding && isLast

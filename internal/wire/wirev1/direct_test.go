@@ -30,7 +30,8 @@ func TestDirectTransportParksOnlyAfterTheLastFrameOfAnOpenStream(t *testing.T) {
 			_, err := transport.ReadFrame()
 			testsupport.RequireNoError(t, err)
 			if actual, expected := transport.ParkRead(nil), index == 3 && flags == 0; actual != expected {
-				t.Fatalf("with flags %d, ParkRead after frame %d returned %t; expected %t", flags, index, actual, expected)
+				t.Fatalf("with flags %d, ParkRead after frame %d returned %t; expected %t", flags, index, actual,
+					expected)
 			}
 		}
 	}

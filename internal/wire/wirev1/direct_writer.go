@@ -67,7 +67,9 @@ func (w *directWriter) reserveWindow(count int, wait bool) int {
 
 // queueControl sends a frame without blocking. Before the first message it travels with that,
 // and an acknowledgement of settings, for which no peer waits, always travels with the next frame.
-func (w *directWriter) queueControl(frameType http2.FrameType, flags http2.Flags, streamID uint32, payload []byte) error {
+func (w *directWriter) queueControl(
+	frameType http2.FrameType, flags http2.Flags, streamID uint32, payload []byte,
+) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if len(w.control) > maxControlBytes {

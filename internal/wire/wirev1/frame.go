@@ -2,7 +2,10 @@
 //
 //	service Multiplexer { rpc Connect(stream Batch) returns (stream Batch); } // package cutover.v1
 //	message Batch { repeated Frame frames = 1; }
-//	message Frame { uint32 type = 1; uint32 method = 2; uint64 call = 3; uint64 remaining = 4; bytes payload = 5; uint32 session = 6; }
+//	message Frame {
+//	  uint32 type = 1; uint32 method = 2; uint64 call = 3; uint64 remaining = 4;
+//	  bytes payload = 5; uint32 session = 6;
+//	}
 //
 // grpcserver serves that stream like any other. A connection that carries nothing else takes a
 // shorter path on both sides, directTransport, which sends the same gRPC messages.
@@ -37,16 +40,21 @@ const (
 func AppendFrame(batch []byte, frame mux.Frame) []byte {
 	var storage [64]byte
 	header := storage[:0]
-	for i, value := range [integerFieldCount]uint64{uint64(frame.Type), uint64(frame.Method), uint64(frame.ID), frame.Remaining} {
+	for i, value := range [integerFieldCount]uint64{
+		uint64(frame.Type), uint64(frame.Method), uint64(frame.ID), frame.Remaining,
+	} {
 		if value != 0 {
-			header = protowire.AppendVarint(protowire.AppendTag(header, protowire.Number(i+1), protowire.VarintType), value)
+			header = protowire.AppendVarint(protowire.AppendTag(header, protowire.Number(i+1), protowire.VarintType),
+				value)
 		}
 	}
 	if frame.Session != 0 {
-		header = protowire.AppendVarint(protowire.AppendTag(header, sessionField, protowire.VarintType), uint64(frame.Session))
+		header = protowire.AppendVarint(protowire.AppendTag(header, sessionField, protowire.VarintType),
+			uint64(frame.Session))
 	}
 	if len(frame.Payload) > 0 {
-		header = protowire.AppendVarint(protowire.AppendTag(header, payloadField, protowire.BytesType), uint64(len(frame.Payload)))
+		header = protowire.AppendVarint(protowire.AppendTag(header, payloadField, protowire.BytesType),
+			uint64(len(frame.Payload)))
 	}
 	batch = protowire.AppendTag(batch, framesField, protowire.BytesType)
 	batch = protowire.AppendVarint(batch, uint64(len(header)+len(frame.Payload)))
@@ -57,7 +65,8 @@ func AppendFrame(batch []byte, frame mux.Frame) []byte {
 func parseFrame(batch []byte) (mux.Frame, []byte, error) {
 	number, wireType, tagSize := protowire.ConsumeTag(batch)
 	if number != framesField || wireType != protowire.BytesType {
-		return mux.Frame{}, nil, mux.NewMalformedError("Batch has field %d of wire type %d; expected only frames", number, wireType)
+		return mux.Frame{}, nil,
+			mux.NewMalformedError("Batch has field %d of wire type %d; expected only frames", number, wireType)
 	}
 	data, size := protowire.ConsumeBytes(batch[tagSize:])
 	if size < 0 {
@@ -93,7 +102,8 @@ func parseFields(data []byte) (mux.Frame, error) {
 		data = data[size:]
 	}
 	if integers[0] > math.MaxUint8 || integers[1] > math.MaxUint8 || session > math.MaxUint32 {
-		return mux.Frame{}, mux.NewMalformedError("type %d, method %d or session %d is out of range", integers[0], integers[1], session)
+		return mux.Frame{}, mux.NewMalformedError("type %d, method %d or session %d is out of range", integers[0],
+			integers[1], session)
 	}
 	header := mux.Header{Type: mux.FrameType(integers[0]), Method: mux.Method(integers[1]), ID: mux.CallID(integers[2])}
 	header.Session = mux.SessionID(session)

@@ -15,7 +15,9 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-var exampleFrame = mux.Frame{Header: mux.Header{Type: mux.FrameRequest, Method: mux.MethodRenew, ID: 300}, Remaining: 5, Payload: []byte("ab")}
+var exampleFrame = mux.Frame{
+	Header: mux.Header{Type: mux.FrameRequest, Method: mux.MethodRenew, ID: 300}, Remaining: 5, Payload: []byte("ab"),
+}
 
 func TestBatchIsProtobuf(t *testing.T) {
 	type frame struct {
@@ -45,7 +47,8 @@ func TestGRPCServerWithoutOurServiceIsIncompatible(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := mux.Open(t.Context(), codec.V1, NewClientTransport(conn), "address", nil); !errors.Is(err, kv.ErrIncompatible) {
+	if _, err := mux.Open(t.Context(), codec.V1, NewClientTransport(conn), "address", nil); !errors.Is(err,
+		kv.ErrIncompatible) {
 		t.Fatalf("error is %v; expected kv.ErrIncompatible", err)
 	}
 }
@@ -83,7 +86,8 @@ func TestMessageSpansPaddedFrames(t *testing.T) {
 }
 
 func requireRoundTrip(t *testing.T, frame mux.Frame) {
-	if again, rest, err := parseFrame(AppendFrame(nil, frame)); err != nil || len(rest) > 0 || !isEqualFrame(again, frame) {
+	if again, rest, err := parseFrame(AppendFrame(nil, frame)); err != nil || len(rest) > 0 ||
+		!isEqualFrame(again, frame) {
 		t.Fatalf("%+v came back as %+v with error %v", frame, again, err)
 	}
 }

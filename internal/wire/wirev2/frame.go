@@ -1,8 +1,9 @@
 // Package wirev2 carries frames over TCP in the v2 format: after a preface in each direction,
 //
-//	length uint16 (little-endian, of all that follows) | type uint8 | method uint8 | call uvarint | remaining uvarint | payload
+//	length uint16 | type uint8 | method uint8 | call uvarint | remaining uvarint | payload
 //
-// If type has the bit sessionFlag, a session uint32 (little-endian) follows method.
+// length counts all that follows. If type has the bit sessionFlag, a session uint32 follows method. Both are
+// little-endian.
 package wirev2
 
 import (

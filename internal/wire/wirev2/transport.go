@@ -71,7 +71,8 @@ func (t *transport) checkPreface() error {
 		return err
 	}
 	if string(received[http2HeaderBytes-len(http2SettingsSuffix):]) == http2SettingsSuffix {
-		return kv.NewError(kv.CodeIncompatible, "the server at %s speaks gRPC (protocol v1); this client speaks protocol v2", t.conn.RemoteAddr())
+		return kv.NewError(kv.CodeIncompatible,
+			"the server at %s speaks gRPC (protocol v1); this client speaks protocol v2", t.conn.RemoteAddr())
 	}
 	if string(received) == preface[:http2HeaderBytes] {
 		if received, err = t.reader.Peek(len(preface)); err != nil {
@@ -79,10 +80,12 @@ func (t *transport) checkPreface() error {
 		}
 	}
 	if string(received) == firstPreface {
-		return kv.NewError(kv.CodeIncompatible, "%v", version.CheckPeer(t.conn.RemoteAddr().String(), 0, version.Oldest))
+		return kv.NewError(kv.CodeIncompatible, "%v",
+			version.CheckPeer(t.conn.RemoteAddr().String(), 0, version.Oldest))
 	}
 	if string(received) != preface {
-		return kv.NewError(kv.CodeIncompatible, "%s does not speak protocol v2: it sent %q; expected %q", t.conn.RemoteAddr(), received, preface)
+		return kv.NewError(kv.CodeIncompatible, "%s does not speak protocol v2: it sent %q; expected %q",
+			t.conn.RemoteAddr(), received, preface)
 	}
 	t.reader.Discard(len(preface))
 	return nil

@@ -26,8 +26,10 @@ func takeLock(sourceEndpoints, targetEndpoints []string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	store, err := client.New(ctx, client.Config{
-		Group:    "group_1",
-		Clusters: []client.Cluster{{Protocol: "v1", Endpoints: sourceEndpoints}, {Protocol: "v2", Endpoints: targetEndpoints}},
+		Group: "group_1",
+		Clusters: []client.Cluster{
+			{Protocol: "v1", Endpoints: sourceEndpoints}, {Protocol: "v2", Endpoints: targetEndpoints},
+		},
 	})
 	if err != nil {
 		return err

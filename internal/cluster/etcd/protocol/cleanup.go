@@ -1,9 +1,9 @@
 package protocol
 
 // The cleanup follows a retire or a cancel. It ends in ModeTransparent, in which every lease of the primary can be
-// renewed, so that cluster must have no lease that has ended for its holder, and no delayed proposal may grant or revoke
-// one later. etcd cannot make either conditional on a key, but Raft drops a proposal of an earlier term.
-// See journal/bug-late-grant-revives-lease.md.
+// renewed, so that cluster must have no lease that has ended for its holder, and no delayed proposal may grant or
+// revoke one later. etcd cannot make either conditional on a key, but Raft drops a proposal of an earlier term. See
+// journal/bugs/bug-late-grant-revives-lease.md.
 
 // UnfencedTerm is the lowest term of a cluster that executes each proposal at most once, and so needs no other term.
 const UnfencedTerm = 1<<53 - 1
@@ -38,7 +38,8 @@ func (s State) PlanRevocation(term uint64) *Step {
 	return step
 }
 
-// IsInFencedTerm reports whether the cleanup waits for a bridge: to revoke if Epoch.IsRevoking, and else to end the term.
+// IsInFencedTerm reports whether the cleanup waits for a bridge: to revoke if Epoch.IsRevoking, and else to end the
+// term.
 func (s State) IsInFencedTerm() bool {
 	return s.Epoch.FencedTerm != 0 && s.Term <= s.Epoch.FencedTerm && (s.Epoch.IsRevoking || s.Term < UnfencedTerm)
 }

@@ -149,7 +149,7 @@ func (s State) PlanTransition(transition replication.Transition) (*Step, error) 
 		if epoch.GetPreparation() != replication.PreparationNone {
 			return s.planCleanup(), nil
 		}
-		step := newDecidedStep(s, WorkNone, ModeAdopting, to)
+		step := newDecidedStep(s, WorkNone, ModeReconciling, to)
 		step.Next.MayHaveAnchors = true
 		if s.IsUnclaimedSource() {
 			step.Next.Primary, step.Next.Tenure, step.Next.Fork = Source, step.Next.Number, Fork{}
@@ -189,7 +189,7 @@ func (s State) planForcedRollback(transition replication.Transition) (*Step, err
 		return newDecidedStep(s, WorkNone, min(s.Epoch.Mode, ModeAsync), transition.To), nil
 	}
 	if !s.Epoch.IsStandbyReady || s.Epoch.GetDecidedEpoch() < transition.From {
-		return nil, fmt.Errorf("%w: the %s has not applied sync epoch %d, so it may lack released writes", ErrRefused,
+		return nil, fmt.Errorf("%w: the %s has not applied sync epoch %d, so it may lack visible writes", ErrRefused,
 			s.Side, transition.From)
 	}
 	step := newDecidedStep(s, WorkNone, ModeStandalone, transition.To).replaceLink()

@@ -30,12 +30,16 @@ func getAnchorKey(leaseID int64) string { return fmt.Sprintf("%s%016x", anchorPr
 
 func isAnchor(key []byte) bool { return string(key) >= anchorPrefix && string(key) < anchorEnd }
 
-// NewAnchorRequest returns the fenced write that anchors lease, which the primary has just granted.
-func NewAnchorRequest(epoch Epoch, lease Lease) *pb.TxnRequest {
+// NewAnchorRequest returns the fenced write that anchors lease, which the primary has just granted for requested.
+func NewAnchorRequest(epoch Epoch, lease, requested Lease) *pb.TxnRequest {
 	key := getAnchorKey(lease.ID)
+	puts := []*pb.RequestOp{newPut(key, encodeValue(lease.TTL), lease.ID)}
+	if requested.ID != 0 || !IsTagged(lease.ID) {
+		puts = append(puts, newRecordPut(Lease{ID: lease.ID, TTL: requested.TTL}))
+	}
 	return addFence(epoch, &pb.TxnRequest{
 		Compare: []*pb.Compare{compareModRevision(key, 0)},
-		Success: []*pb.RequestOp{newPut(key, encodeValue(lease.TTL), lease.ID)},
+		Success: puts,
 		Failure: []*pb.RequestOp{newRange(key, "")},
 	})
 }
@@ -53,11 +57,13 @@ func ParseAnchorResponse(fenced *pb.TxnResponse) (hadAnchor, hadTombstone bool) 
 // MaxAnchorCount is the most leases in one request. etcd's default limit is 128 operations.
 const MaxAnchorCount = 100
 
-// NewAdoptionRequest returns the fenced write that anchors leases. It fails if one of them has ended.
-func NewAdoptionRequest(epoch Epoch, leases []Lease) *pb.TxnRequest {
+// NewReconciliationRequest returns the fenced write that anchors leases. It fails if one of them has ended.
+func NewReconciliationRequest(epoch Epoch, leases []Lease) *pb.TxnRequest {
 	request := &pb.TxnRequest{}
 	for _, lease := range leases {
-		request.Success = append(request.Success, newPut(getAnchorKey(lease.ID), encodeValue(lease.TTL), lease.ID))
+		anchorPut := newPut(getAnchorKey(lease.ID), encodeValue(lease.TTL), lease.ID)
+		request.Success = append(request.Success,
+			newNested(&pb.TxnRequest{Success: []*pb.RequestOp{anchorPut, newRecordPut(lease)}}))
 	}
 	return addFence(epoch, request)
 }
@@ -75,26 +81,21 @@ func NewTombstoneRequest(epoch Epoch, leaseIDs []int64) *pb.TxnRequest {
 	return addFence(epoch, request)
 }
 
-// NewAnchorDeletionRequest returns the fenced write that deletes the anchors of leases.
-func NewAnchorDeletionRequest(epoch Epoch, leases []Lease) *pb.TxnRequest {
-	request := &pb.TxnRequest{}
-	for _, lease := range leases {
-		request.Success = append(request.Success, newDelete(getAnchorKey(lease.ID), ""))
-	}
-	return addFence(epoch, request)
+// NewAnchorsRequest returns the read that ParseTTLs decodes.
+func NewAnchorsRequest(leaseIDs []int64) *pb.TxnRequest {
+	return newKeysRequest(leaseIDs, getAnchorKey)
 }
 
-// NewAnchorsRequest returns the read that ParseAnchors decodes.
-func NewAnchorsRequest(leaseIDs []int64) *pb.TxnRequest {
+func newKeysRequest(leaseIDs []int64, getKey func(leaseID int64) string) *pb.TxnRequest {
 	request := &pb.TxnRequest{}
 	for _, leaseID := range leaseIDs {
-		request.Success = append(request.Success, newRange(getAnchorKey(leaseID), ""))
+		request.Success = append(request.Success, newRange(getKey(leaseID), ""))
 	}
 	return request
 }
 
-// ParseAnchors returns the TTL in each anchor that NewAnchorsRequest named, or 0 for one that is absent.
-func ParseAnchors(response *pb.TxnResponse) ([]int64, error) {
+// ParseTTLs returns the TTL in each anchor or record that the request named, or 0 for one that is absent.
+func ParseTTLs(response *pb.TxnResponse) ([]int64, error) {
 	ttls := make([]int64, len(response.Responses))
 	for index, result := range response.Responses {
 		for _, pair := range result.GetResponseRange().Kvs {

@@ -20,8 +20,8 @@ const (
 // ErrReplayTooLarge means that a revision cannot be mirrored, so the standby needs a new seed.
 var ErrReplayTooLarge = errors.New("the revision is too large to replay")
 
-// ErrRevisionJump means that a v2 primary has restarted. etcd cannot skip revisions, so it needs a new seed.
-var ErrRevisionJump = errors.New("the primary's revision has jumped")
+// ErrRevisionBump means that a v2 primary has restarted. etcd cannot skip revisions, so it needs a new seed.
+var ErrRevisionBump = errors.New("the primary's revision has been bumped")
 
 // Mirror is one bridge's window on one link. Any number can run at once, because the standby checks each replay.
 type Mirror struct {
@@ -82,7 +82,7 @@ func (m *Mirror) Add(revision Revision, countKeys KeyCounter) error {
 		return nil
 	}
 	if revision.Number != m.lastRevision+1 {
-		return fmt.Errorf("%w from %d to %d", ErrRevisionJump, m.lastRevision, revision.Number)
+		return fmt.Errorf("%w from %d to %d", ErrRevisionBump, m.lastRevision, revision.Number)
 	}
 	replay, err := newReplay(m.standby, m.lastCursor, revision, countKeys)
 	if err != nil {

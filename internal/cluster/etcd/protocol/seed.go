@@ -26,7 +26,7 @@ func (s State) PlanSeed(epoch replication.Epoch, link replication.Link) (*Step, 
 	}
 	step := newStep(s, WorkNone, ModeSeeding).replaceLink().startCursor()
 	step.Next.Seed, step.Next.Keyspace = link.SeedID, link.Keyspace
-	if s.Epoch.Mode == ModeAdopting {
+	if s.Epoch.Mode == ModeReconciling {
 		step.Work = WorkAnchorLeases
 	}
 	return step, s.requireAsyncPrimary("a seed")

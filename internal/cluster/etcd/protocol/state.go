@@ -46,14 +46,14 @@ type Mode uint8
 const (
 	// ModeTransparent uses no anchor, so clients may bypass the gateways. A source without an epoch key is in it.
 	ModeTransparent Mode = iota
-	// ModeAdopting anchors new leases, and still serves those without an anchor.
-	ModeAdopting
+	// ModeReconciling anchors new leases, and still serves those without an anchor.
+	ModeReconciling
 	// ModeStandalone has no standby. In it and in the following modes, every lease has an anchor.
 	ModeStandalone
 	// ModeSeeding waits for a snapshot to be taken and restored.
 	ModeSeeding
 	ModeAsync
-	// ModeSync releases only what the standby holds, and renews leases on both clusters.
+	// ModeSync exposes only what the standby holds, and renews leases on both clusters.
 	ModeSync
 	// ModeDraining is ModeSync in which gateways hold revocations, which cannot be fenced.
 	ModeDraining
@@ -73,12 +73,12 @@ type Epoch struct {
 	Base int64
 	// DecidedMode is the mode in the orchestrator's log. Mode departs from it while a handover is prepared.
 	DecidedMode replication.Mode
-	// Ballot is the highest of the commands that have written the key.
-	Ballot replication.Ballot
-	// IsStandbyReady means that both clusters hold every released revision, and every lease until its acknowledged
+	// Generation is the highest of the commands that have written the key.
+	Generation replication.Generation
+	// IsStandbyReady means that both clusters hold every visible revision, and every lease until its acknowledged
 	// deadline. It stays true until the primary leaves sync mode, without any timer.
 	IsStandbyReady bool
-	// MayHaveAnchors is true from an adoption until a retire has deleted the anchors.
+	// MayHaveAnchors is true from a reconciliation until a retire has deleted the anchors.
 	MayHaveAnchors bool
 	// MayHaveEndedLeases is true from a change of the primary until a retire has removed the leases that ended while it
 	// was the standby, and has fenced the proposals that could bring one back.
@@ -128,6 +128,8 @@ type State struct {
 	AnchorTTL int64
 	// HasTombstone is true if that lease has a tombstone instead.
 	HasTombstone bool
+	// RecordedTTL is that of its record, or 0 if it has none.
+	RecordedTTL int64
 }
 
 // isCursorMisplaced reports whether a stray revision made the last replayed transaction take another revision.
@@ -170,13 +172,14 @@ func (s State) CheckStandby(epoch Epoch) (int64, error) {
 	return position, nil
 }
 
-// NewStateRequest returns the read that ParseState decodes. Unless leaseID is 0, it includes that lease's anchor.
+// NewStateRequest returns the read that ParseState decodes. Unless leaseID is 0, it includes that lease's keys.
 // The transaction is flat and read-only, so it is linearizable without a log entry.
 func NewStateRequest(leaseID int64) *pb.TxnRequest {
 	if leaseID == 0 {
 		return stateRequest
 	}
-	return &pb.TxnRequest{Success: append(slices.Clip(stateRequest.Success), newRange(getAnchorKey(leaseID), ""))}
+	return &pb.TxnRequest{Success: append(slices.Clip(stateRequest.Success), newRange(getAnchorKey(leaseID), ""),
+		newRange(getRecordKey(leaseID), ""))}
 }
 
 // stateRequest is shared, and never modified.
@@ -186,7 +189,8 @@ var stateRequest = &pb.TxnRequest{Success: []*pb.RequestOp{newRange(epochKey, ""
 func ParseState(side Side, response *pb.TxnResponse) (State, error) {
 	header := response.Header
 	state := State{Side: side, ClusterID: header.ClusterId, Revision: header.Revision, Term: header.RaftTerm}
-	for index, value := range []any{&state.Epoch, &state.Cursor, &state.AnchorTTL}[:len(response.Responses)] {
+	values := []any{&state.Epoch, &state.Cursor, &state.AnchorTTL, &state.RecordedTTL}
+	for index, value := range values[:len(response.Responses)] {
 		for _, pair := range response.Responses[index].GetResponseRange().Kvs {
 			if err := decodeValue(pair.Key, pair.Value, value); err != nil {
 				return State{}, err
@@ -194,7 +198,9 @@ func ParseState(side Side, response *pb.TxnResponse) (State, error) {
 			if string(pair.Key) == cursorKey {
 				state.CursorModRevision = pair.ModRevision
 			}
-			state.HasTombstone = isAnchor(pair.Key) && state.AnchorTTL == 0
+			if isAnchor(pair.Key) {
+				state.HasTombstone = state.AnchorTTL == 0
+			}
 		}
 	}
 	return state, nil

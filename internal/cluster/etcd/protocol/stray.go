@@ -3,6 +3,7 @@ package protocol
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -49,11 +50,22 @@ func (s State) GetSharedRevision(primary Epoch) int64 {
 	return shared
 }
 
+// CheckAbandoned returns nil if the cluster of s can never again follow or take over, because primary has replaced its
+// link outside sync mode.
+func (s State) CheckAbandoned(primary State) error {
+	if !primary.IsPrimary() || primary.Epoch.DecidedMode == replication.ModeSync || s.Epoch.Link >= primary.Epoch.Link {
+		return fmt.Errorf("%w: the %s is in link %d, which the %s has not ended", ErrRefused, s.Side, s.Epoch.Link,
+			primary.Side)
+	}
+	return nil
+}
+
 // PlanDiscard returns the primary's step that lets a seed erase standby through revision, or nil if it is done.
 // A standby from another seed has other writes at those revisions, which the operator has not seen.
 func (s State) PlanDiscard(standby State, seed replication.SeedID, revision int64) (*Step, error) {
 	if standby.Epoch.Seed != seed {
-		return nil, fmt.Errorf("%w: the %s has seed %d, expected %d", ErrRefused, standby.Side, standby.Epoch.Seed, seed)
+		return nil, fmt.Errorf("%w: the %s has seed %d, expected %d", ErrRefused, standby.Side, standby.Epoch.Seed,
+			seed)
 	}
 	if standby.GetSharedRevision(s.Epoch) >= revision {
 		return nil, nil
@@ -82,7 +94,7 @@ func IsMirrored(key []byte) bool { return string(key) != cursorKey }
 // NewForeignKeysRequest returns the read that FindForeignKey decodes.
 func NewForeignKeysRequest() *pb.TxnRequest {
 	request := &pb.TxnRequest{Success: []*pb.RequestOp{
-		newRange(epochKey, ""), newRange(ReservedStart, anchorPrefix), newRange(anchorPrefix, anchorEnd),
+		newRange(epochKey, ""), newRange(ReservedStart, leaseKeysStart), newRange(leaseKeysStart, anchorEnd),
 		newRange(anchorEnd, "\x00"),
 	}}
 	for _, operation := range request.Success {
@@ -97,6 +109,7 @@ func FindForeignKey(response *pb.TxnResponse) []byte {
 	for _, result := range response.Responses {
 		for _, pair := range result.GetResponseRange().Kvs {
 			isOwn := string(pair.Key) == cursorKey || isAnchor(pair.Key) ||
+				strings.HasPrefix(string(pair.Key), recordPrefix) ||
 				string(pair.Key) == epochKey && decodeValue(pair.Key, pair.Value, new(Epoch)) == nil
 			if !hasEpoch || !isOwn {
 				return pair.Key

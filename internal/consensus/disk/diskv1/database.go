@@ -74,7 +74,8 @@ func openDatabase(directory string) (disk.Blobs, error) {
 	}
 	err := d.recoverCorruption(func() (err error) {
 		d.bolt, err = bbolt.Open(path, 0o600, options)
-		if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && !isSystemError && !errors.Is(err, bbolterrors.ErrTimeout) {
+		if _, isSystemError := errors.AsType[syscall.Errno](err); err != nil && !isSystemError &&
+			!errors.Is(err, bbolterrors.ErrTimeout) {
 			return disk.NewCorruptError("open chunks.db: %v", err)
 		}
 		return err
@@ -195,7 +196,8 @@ func (d *database) getFrame(tx *bbolt.Tx, bucketName []byte) ([]byte, error) {
 	}
 	frame := bucket.Get(frameKey)
 	if int64(len(frame)) > tx.Size() {
-		return nil, disk.NewCorruptError("bucket %q has a value of %d bytes in a file of %d", bucketName, len(frame), tx.Size())
+		return nil, disk.NewCorruptError("bucket %q has a value of %d bytes in a file of %d", bucketName, len(frame),
+			tx.Size())
 	}
 	// One read fills the page cache, where the mapping would wait for the device at each page.
 	// The copy detects any failure of that read.

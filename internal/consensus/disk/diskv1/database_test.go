@@ -20,7 +20,8 @@ func newDatabaseImage(t *testing.T) (image []byte, usedPages []int) {
 	directory := t.TempDir()
 	blobs, err := openDatabase(directory)
 	testsupport.RequireNoError(t, err)
-	testsupport.RequireNoError(t, errors.Join(blobs.WriteChunk(1, newFrame(1)), blobs.WriteChunk(2, newFrame(2)), blobs.DeleteChunks([]disk.ChunkID{1})))
+	testsupport.RequireNoError(t, errors.Join(blobs.WriteChunk(1, newFrame(1)), blobs.WriteChunk(2, newFrame(2)),
+		blobs.DeleteChunks([]disk.ChunkID{1})))
 	testsupport.RequireNoError(t, blobs.(*database).runRead(func(tx *bbolt.Tx) error {
 		for id := 2; id < int(tx.Size()/pageSize); id++ {
 			page, err := tx.Page(id)

@@ -1,5 +1,5 @@
 // Package diskv1 is the v1 disk format: write-ahead log files, and a bbolt database
-// for chunks and roots, all in frames with a CRC-32C. docs/disk-formats.md describes it.
+// for chunks and roots, all in frames with a CRC-32C. docs/formats.md describes it.
 package diskv1
 
 import (
@@ -15,7 +15,10 @@ func Open(directory string) (*disk.Store, error) { return disk.Open(directory, N
 
 // NewBackend returns the v1 byte formats.
 func NewBackend() disk.Backend {
-	return disk.Backend{Format: codec.V1, Framing: framing{}, LogDirectory: "wal", BlobNames: []string{databaseName}, OpenBlobs: openDatabase}
+	return disk.Backend{
+		Format: codec.V1, Framing: framing{}, LogDirectory: "wal", BlobNames: []string{databaseName},
+		OpenBlobs: openDatabase,
+	}
 }
 
 // A frame header is big-endian: checksum (4 bytes), payload length (4), salt (8).

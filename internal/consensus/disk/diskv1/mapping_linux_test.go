@@ -40,7 +40,8 @@ func TestChunksDoNotStayResident(t *testing.T) {
 	checkResidentBytes := func(operation string) {
 		t.Helper()
 		if actual := measureResidentBytes(t, blobs); actual > maxResidentBytes {
-			t.Errorf("%d bytes of chunks.db are resident after %s; expected at most %d", actual, operation, maxResidentBytes)
+			t.Errorf("%d bytes of chunks.db are resident after %s; expected at most %d", actual, operation,
+				maxResidentBytes)
 		}
 	}
 

@@ -64,14 +64,17 @@ func (d *database) checkPages(tx *bbolt.Tx) error {
 		case id < usedEnd:
 		case binary.NativeEndian.Uint64(contents) != uint64(id):
 			return disk.NewCorruptError("page %d of chunks.db has the ID %d", id, binary.NativeEndian.Uint64(contents))
-		case page.Type != "leaf" && page.Type != "branch" && page.Type != "freelist", page.OverflowCount >= pageCount-id:
-			return disk.NewCorruptError("page %d of chunks.db has type %s and %d overflow pages", id, page.Type, page.OverflowCount)
+		case page.Type != "leaf" && page.Type != "branch" &&
+			page.Type != "freelist", page.OverflowCount >= pageCount-id:
+			return disk.NewCorruptError("page %d of chunks.db has type %s and %d overflow pages", id, page.Type,
+				page.OverflowCount)
 		default:
 			usedEnd = id + 1 + page.OverflowCount
 		}
 	}
 	if listedCount := tx.DB().Stats().FreePageN; listedCount != freeCount {
-		return disk.NewCorruptError("the free list of chunks.db has %d pages, of which %d are in the file", listedCount, freeCount)
+		return disk.NewCorruptError("the free list of chunks.db has %d pages, of which %d are in the file", listedCount,
+			freeCount)
 	}
 	return nil
 }

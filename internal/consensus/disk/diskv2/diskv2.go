@@ -1,5 +1,5 @@
 // Package diskv2 is the v2 disk format: log segments, and one file for each chunk
-// and root, all in frames with an XXH3 checksum. docs/disk-formats.md describes it.
+// and root, all in frames with an XXH3 checksum. docs/formats.md describes it.
 package diskv2
 
 import (
@@ -16,7 +16,10 @@ func Open(directory string) (*disk.Store, error) { return disk.Open(directory, N
 
 // NewBackend returns the v2 byte formats.
 func NewBackend() disk.Backend {
-	return disk.Backend{Format: codec.V2, Framing: framing{}, LogDirectory: "log", BlobNames: []string{chunkDirectoryName, rootDirectoryName}, OpenBlobs: openFiles}
+	return disk.Backend{
+		Format: codec.V2, Framing: framing{}, LogDirectory: "log",
+		BlobNames: []string{chunkDirectoryName, rootDirectoryName}, OpenBlobs: openFiles,
+	}
 }
 
 // A frame header is little-endian: checksum (8 bytes), salt (8), payload length (4).

@@ -15,12 +15,18 @@ import (
 // gateway's clients, may call everything. Which roles may connect at all is up to the listener:
 // a node reaches only relays, and the gateways to which it forwards its clients.
 var permittedMethods = map[security.Role][]mux.Method{
-	security.RoleClient:       {mux.MethodDo, mux.MethodRenew},
-	security.RoleGateway:      {mux.MethodDo, mux.MethodRenew, mux.MethodGetStatus, mux.MethodReadBackup},
-	security.RoleNode:         {mux.MethodForward, mux.MethodForwardRenew, mux.MethodForwardWrites, mux.MethodConfirm, mux.MethodDo, mux.MethodRenew, mux.MethodGetStatus},
+	security.RoleClient:  {mux.MethodDo, mux.MethodRenew},
+	security.RoleGateway: {mux.MethodDo, mux.MethodRenew, mux.MethodGetStatus, mux.MethodReadBackup},
+	security.RoleNode: {
+		mux.MethodForward, mux.MethodForwardRenew, mux.MethodForwardWrites, mux.MethodConfirm, mux.MethodDo,
+		mux.MethodRenew, mux.MethodGetStatus,
+	},
 	security.RoleOrchestrator: {mux.MethodGetStatus, mux.MethodExecute, mux.MethodOverride, mux.MethodScan},
-	security.RoleOperator:     {mux.MethodGetStatus, mux.MethodInit, mux.MethodDeclare, mux.MethodChangeMembers, mux.MethodReadBackup, mux.MethodRestore},
-	security.RoleMonitor:      {mux.MethodGetStatus},
+	security.RoleOperator: {
+		mux.MethodGetStatus, mux.MethodInit, mux.MethodDeclare, mux.MethodChangeMembers, mux.MethodReadBackup,
+		mux.MethodRestore, mux.MethodFreeze,
+	},
+	security.RoleMonitor: {mux.MethodGetStatus},
 }
 
 // Peer is the client of a connection.
@@ -43,7 +49,8 @@ func (p Peer) checkPermission(method mux.Method) error {
 // checkReplicationPermission keeps clients from the connections without a session, which AdmitClient does not count.
 func (p Peer) checkReplicationPermission() error {
 	if p.Identity.Role == security.RoleClient {
-		return kv.NewError(kv.CodePermissionDenied, "%s is not permitted to call the methods of a connection without a session", p.Identity)
+		return kv.NewError(kv.CodePermissionDenied,
+			"%s is not permitted to call the methods of a connection without a session", p.Identity)
 	}
 	return nil
 }
@@ -73,7 +80,8 @@ func (p Peer) identifyClient(hello *kv.Hello) (*access.Policy, error) {
 		err = identity.Check(security.Identity{Role: security.RoleClient, Site: p.Identity.Site})
 	}
 	if err != nil {
-		return nil, kv.NewError(kv.CodePermissionDenied, "the gateway at %s passed an invalid identity: %v", p.Address, err)
+		return nil, kv.NewError(kv.CodePermissionDenied, "the gateway at %s passed an invalid identity: %v", p.Address,
+			err)
 	}
 	hello.Identity, hello.Address = identity.OmitLimits().String(), cmp.Or(hello.Address, p.Address)
 	return identity.NewPolicy(), nil
@@ -88,7 +96,8 @@ func (s *Server) AdmitClient(peer Peer) error {
 	if s.clientCount.Add(1) > s.maxClientCount {
 		s.ReleaseClient()
 		s.logRefusal()
-		return kv.NewError(kv.CodeLimitExceeded, "the server has reached its limit of %d client connections", s.maxClientCount)
+		return kv.NewError(kv.CodeLimitExceeded, "the server has reached its limit of %d client connections",
+			s.maxClientCount)
 	}
 	return nil
 }
@@ -96,7 +105,8 @@ func (s *Server) AdmitClient(peer Peer) error {
 func (s *Server) logRefusal() {
 	if refusedCount := s.refusedCount.Add(1); s.backend.Logger != nil {
 		s.refusalLog.Do(func() {
-			s.backend.Logger.Warn("refused a client at the connection limit; raise the descriptor limit", "limit", s.maxClientCount, "refused_count", refusedCount)
+			s.backend.Logger.Warn("refused a client at the connection limit; raise the descriptor limit", "limit",
+				s.maxClientCount, "refused_count", refusedCount)
 		})
 	}
 }

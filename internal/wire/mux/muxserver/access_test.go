@@ -20,7 +20,8 @@ func TestRefusalsAtTheClientLimitAreLoggedOnce(t *testing.T) {
 			t.Fatalf("client %d got error %v with a limit of 1", index, err)
 		}
 	}
-	if logged := output.String(); strings.Count(logged, "\n") != 1 || !strings.Contains(logged, "limit=1 refused_count=1") {
+	if logged := output.String(); strings.Count(logged, "\n") != 1 ||
+		!strings.Contains(logged, "limit=1 refused_count=1") {
 		t.Errorf("log is %q, expected one line with the limit", logged)
 	}
 }

@@ -10,15 +10,18 @@ import (
 )
 
 const (
-	// callOverheadBytes is charged for a call's goroutine, and queuedOverheadBytes for a call whose reply is in the outbox.
+	// callOverheadBytes is charged for a call's goroutine, and queuedOverheadBytes for a call whose reply is in the
+	// outbox.
 	callOverheadBytes   = 8 << 10
 	queuedOverheadBytes = 384
-	// A valid renewal or session message, which is never refused, decodes to less than maxUrgentExpansion times its size.
+	// A valid renewal or session message, which is never refused, decodes to less than maxUrgentExpansion times its
+	// size.
 	maxUrgentExpansion = 16
 )
 
 // errNoRoom has the code after which the library and a forwarding node try again.
-var errNoRoom = kv.NewError(kv.CodeUnavailable, "the connection's requests in progress exceed its share of the server's memory budget")
+var errNoRoom = kv.NewError(kv.CodeUnavailable,
+	"the connection's requests in progress exceed its share of the server's memory budget")
 
 func getCallCost(requestBytes int) int64 { return int64(requestBytes) + callOverheadBytes }
 
@@ -54,7 +57,8 @@ func (c *decodeCharge) TryReserve(size int64) bool {
 	return !c.account.IsClosed()
 }
 
-// decodeMessage decodes a message that chargeMessage has charged for. It returns how much more it has taken from the account, also with an error.
+// decodeMessage decodes a message that chargeMessage has charged for. It returns how much more it has taken from the
+// account, also with an error.
 func (h *channel) decodeMessage(header mux.Header, body mux.Payload, pointerToStruct any) (int64, error) {
 	charge := &decodeCharge{account: h.account}
 	if header.Type == mux.FrameSession || header.Method == mux.MethodRenew || header.Method == mux.MethodForwardRenew {
@@ -83,7 +87,8 @@ func (s *Server) openAccount(shared *budget.Budget, peer Peer, closeConnection f
 		closeConnection()
 		if s.backend.Logger != nil {
 			s.evictionLog.Do(func() {
-				s.backend.Logger.Warn("closed a connection that reads too slowly for the memory budget", "address", peer.Address, "evicted_count", shared.GetUsage().EvictedCount)
+				s.backend.Logger.Warn("closed a connection that reads too slowly for the memory budget", "address",
+					peer.Address, "evicted_count", shared.GetUsage().EvictedCount)
 			})
 		}
 	})

@@ -43,7 +43,8 @@ func (h *channel) startCall(header mux.Header, body mux.Payload) error {
 	method, c := header.Method, h.connection
 	call := &serverCall{channel: h, header: header, body: body, slotCount: mux.CountSlots(body.GetSize())}
 	if h.usedSlots[method].Add(call.slotCount) > method.GetMaxSlots() {
-		return kv.NewError(kv.CodeLimitExceeded, "%s calls in flight exceed the limit of %d slots", method.GetName(), method.GetMaxSlots())
+		return kv.NewError(kv.CodeLimitExceeded, "%s calls in flight exceed the limit of %d slots", method.GetName(),
+			method.GetMaxSlots())
 	}
 	if body.IsDiscarded() {
 		reply := call.encodeReply(nil, errNoRoom)
@@ -64,7 +65,7 @@ func (h *channel) startCall(header mux.Header, body mux.Payload) error {
 		return nil
 	}
 	h.calls.AddCall(header.ID, call)
-	if !h.isMultiplexed() || !c.multiplexer.batches.addCall(call) {
+	if !c.server.batches.addCall(call) {
 		c.server.startTask(call, method)
 	}
 	return nil
@@ -103,7 +104,7 @@ func (call *serverCall) RunTask() {
 	}
 }
 
-// queueReply is Outbox.QueueMessage for a multiplexed session.
+// queueReply is Outbox.QueueMessage for the session of h.
 func (h *channel) queueReply(reply mux.Message) {
 	if h.needsOffer(reply) {
 		h.offerMessage(reply)
@@ -142,7 +143,7 @@ func (call *serverCall) finish(response any, err error) (reply mux.Message, hasO
 	}
 	if h.session != nil {
 		h.session.queuePendingUpdate()
-		if !h.isMultiplexed() && time.Since(call.startedAt) >= slowCallDuration {
+		if !h.isMultiplexed() && !hasOtherCalls && time.Since(call.startedAt) >= slowCallDuration {
 			socket.DelayAcks(h.peer.Conn)
 		}
 	}
@@ -164,7 +165,8 @@ func (call *serverCall) encodeReply(response any, err error) mux.Message {
 		if size > mux.MaxReplyBytes {
 			code = kv.CodeLimitExceeded
 		}
-		err = kv.NewError(code, "a reply of %d bytes exceeds the connection's limit of %d unsent bytes", size, mux.MaxReplyBytes)
+		err = kv.NewError(code, "a reply of %d bytes exceeds the connection's limit of %d unsent bytes", size,
+			mux.MaxReplyBytes)
 	}
 	header.Type = mux.FrameError
 	reply := mux.EncodeMessage(c.server.format, header, kv.ConvertError(err))
@@ -172,7 +174,8 @@ func (call *serverCall) encodeReply(response any, err error) mux.Message {
 	return reply
 }
 
-// RecordFrame implements mux.Receipt. It precedes the client's receipt of the reply, so the client never frees a slot first.
+// RecordFrame implements mux.Receipt. It precedes the client's receipt of the reply, so the client never frees a slot
+// first.
 func (call *serverCall) RecordFrame(size int, isLast bool) {
 	h := call.channel
 	h.account.RecordProgress(size)

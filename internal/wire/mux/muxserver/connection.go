@@ -18,7 +18,8 @@ import (
 const (
 	// closeTimeout is the time that a client has to read FrameClose and close its connection.
 	closeTimeout = 5 * time.Second
-	// acknowledgementInterval is below every timeout of a client, and above the duration of an upload on a local network.
+	// acknowledgementInterval is below every timeout of a client, and above the duration of an upload on a local
+	// network.
 	acknowledgementInterval = 100 * time.Millisecond
 )
 
@@ -70,7 +71,7 @@ func (c *connection) readMessages() error {
 // The client would otherwise take the request for stalled, and start it again on another node.
 func (c *connection) recordFrame(frame mux.Frame) {
 	if c.multiplexer != nil {
-		c.multiplexer.silentTickCount.Store(0)
+		c.multiplexer.idleTickCount.Store(0)
 	}
 	isFirst := !c.incoming.HasPartialMessage()
 	if frame.Type != mux.FrameRequest || isFirst && frame.Remaining == 0 {
@@ -96,13 +97,17 @@ func (c *connection) getMessageLimit(header mux.Header) (uint64, error) {
 	case isMultiplexed && header.Type == mux.FrameOpen:
 		return mux.MaxControlBytes, nil
 	case c.opened == (header.Type == mux.FrameOpen):
-		return 0, mux.NewMalformedError("frame type %d is out of order: a connection starts with exactly one open frame", header.Type)
+		return 0,
+			mux.NewMalformedError("frame type %d is out of order: a connection starts with exactly one open frame",
+				header.Type)
 	case header.Type == mux.FramePing, header.Type == mux.FrameMarker, header.Type == mux.FrameClose && isMultiplexed,
 		header.Type == mux.FrameState && c.proxyClient != nil && !isMultiplexed:
 		return 0, nil
 	case carriesSessions && !isMultiplexed:
-	case header.Type == mux.FrameRequest && header.ID != 0 && header.Method.IsKnown() && header.Method.NeedsSession() == hasSession:
-		return header.Method.GetMaxRequestBytes(), cmp.Or(c.root.peer.checkPermission(header.Method), c.checkBridgeVersion(header.Method))
+	case header.Type == mux.FrameRequest && header.ID != 0 && header.Method.IsKnown() &&
+		header.Method.NeedsSession() == hasSession:
+		return header.Method.GetMaxRequestBytes(),
+			cmp.Or(c.root.peer.checkPermission(header.Method), c.checkBridgeVersion(header.Method))
 	case header.Type == mux.FrameSession && hasSession:
 		return mux.MaxSessionMessageBytes, nil
 	case header.Type == mux.FrameOpen, header.Type == mux.FrameCredit && hasSession:
@@ -110,16 +115,17 @@ func (c *connection) getMessageLimit(header mux.Header) (uint64, error) {
 	case header.Type == mux.FrameCancel, header.Type == mux.FrameGrant && c.multiplexer != nil:
 		return 0, nil
 	}
-	return 0, mux.NewMalformedError("frame type %d with method %d, session %d and call %d is not valid on this connection",
-		header.Type, header.Method, header.Session, header.ID)
+	return 0,
+		mux.NewMalformedError("frame type %d with method %d, session %d and call %d is not valid on this connection",
+			header.Type, header.Method, header.Session, header.ID)
 }
 
 // checkBridgeVersion refuses an older bridge, which would drop the fields that it does not know from what it passes on.
 // Clients, orchestrators and operators pass nothing on.
 func (c *connection) checkBridgeVersion(method mux.Method) error {
 	switch method {
-	case mux.MethodForward, mux.MethodForwardRenew, mux.MethodForwardWrites, mux.MethodConfirm, mux.MethodReadChanges, mux.MethodApplyChanges,
-		mux.MethodAcknowledge, mux.MethodReadSeed, mux.MethodStageSeed:
+	case mux.MethodForward, mux.MethodForwardRenew, mux.MethodForwardWrites, mux.MethodConfirm, mux.MethodReadChanges,
+		mux.MethodApplyChanges, mux.MethodAcknowledge, mux.MethodReadSeed, mux.MethodStageSeed:
 		if getRequiredVersion := c.server.backend.GetRequiredVersion; getRequiredVersion != nil {
 			return mux.CheckVersion("the calling bridge", c.root.clientVersion, getRequiredVersion())
 		}
@@ -163,7 +169,9 @@ func (c *connection) dispatchMessage(header mux.Header, body mux.Payload) error 
 func (c *connection) sendPong(id mux.CallID) {
 	if !c.pongQueued.Swap(true) {
 		receipt := mux.ReceiptFunc(func() { c.pongQueued.Store(false) })
-		c.outbox.SendMessage(mux.Message{Header: mux.Header{Type: mux.FramePong, ID: id}, Priority: true, Receipt: receipt})
+		c.outbox.SendMessage(mux.Message{
+			Header: mux.Header{Type: mux.FramePong, ID: id}, Priority: true, Receipt: receipt,
+		})
 	}
 }
 
@@ -300,8 +308,9 @@ type SharedTransport interface {
 	DiscardInput()
 }
 
-// discardInput reads until the client or closeTimer closes the connection. Only the client's close shows that FrameClose
-// has arrived: the outbox, grpc-go or the kernel may still hold it, and input to a closed socket resets the connection.
+// discardInput reads until the client or closeTimer closes the connection. Only the client's close shows that
+// FrameClose has arrived: the outbox, grpc-go or the kernel may still hold it, and input to a closed socket resets the
+// connection.
 func (c *connection) discardInput() {
 	if shared, isShared := c.transport.(SharedTransport); isShared {
 		shared.DiscardInput()

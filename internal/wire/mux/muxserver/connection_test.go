@@ -28,7 +28,8 @@ func TestMarkersBeyondTheWindowAreMalformed(t *testing.T) {
 	blocked.sendPong(0)
 	for index := range mux.MaxQueuedMarkers + 1 {
 		if err := blocked.echoMarker(); errors.Is(err, mux.ErrMalformed) != (index == mux.MaxQueuedMarkers) {
-			t.Fatalf("marker %d returned %v, expected ErrMalformed only for marker %d", index, err, mux.MaxQueuedMarkers)
+			t.Fatalf("marker %d returned %v, expected ErrMalformed only for marker %d", index, err,
+				mux.MaxQueuedMarkers)
 		}
 	}
 }

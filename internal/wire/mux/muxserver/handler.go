@@ -65,6 +65,7 @@ var handlers = [mux.MethodCount]handler{
 	mux.MethodReadBackup:    bindMethod(getArchiver, replication.Archiver.ReadBackup),
 	mux.MethodRestore:       bindMethod(getArchiver, replication.Archiver.Restore),
 	mux.MethodInit:          bindMethod(getEndpoint, executeInit),
+	mux.MethodFreeze:        bindMethod(getEndpoint, executeFreeze),
 	mux.MethodDeclare:       bindMethod(getEndpoint, executeDeclaration),
 	mux.MethodChangeMembers: bindMethod(getEndpoint, executeMemberCommand),
 }
@@ -94,9 +95,10 @@ func getRelay(backend *Backend) replication.Relay {
 
 func doRequest(service kv.Service, call *serverCall, request *kv.Request) (*kv.Response, error) {
 	call.meterRequest(request)
-	return call.channel.policy.Do(call.ctx, request, func(ctx context.Context, request *kv.Request) (*kv.Response, error) {
-		return call.charge.Do(ctx, request, service.Do)
-	})
+	return call.channel.policy.Do(call.ctx, request,
+		func(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+			return call.charge.Do(ctx, request, service.Do)
+		})
 }
 
 // getStatus shows a node only what it needs in order to forward.
@@ -114,29 +116,48 @@ func getStatus(source statusSource, call *serverCall, request *replication.Statu
 	return &completed, err
 }
 
-func forwardRequest(relay replication.Relay, call *serverCall, request *replication.ForwardRequest) (*kv.Response, error) {
+func forwardRequest(
+	relay replication.Relay, call *serverCall, request *replication.ForwardRequest,
+) (*kv.Response, error) {
 	if request.Request == nil {
 		return nil, kv.NewError(kv.CodeInvalidRequest, "ForwardRequest.Request is not set")
 	}
-	return call.charge.Do(call.ctx, request.Request, func(ctx context.Context, limited *kv.Request) (*kv.Response, error) {
-		forwarded := request
-		if limited != request.Request {
-			forwarded = new(*request)
-			forwarded.Request = limited
-		}
-		return relay.Forward(ctx, forwarded)
-	})
+	return call.charge.Do(call.ctx, request.Request,
+		func(ctx context.Context, limited *kv.Request) (*kv.Response, error) {
+			forwarded := request
+			if limited != request.Request {
+				forwarded = new(*request)
+				forwarded.Request = limited
+			}
+			return relay.Forward(ctx, forwarded)
+		})
 }
 
-func executeInit(endpoint replication.Endpoint, ctx context.Context, command *replication.InitCommand) (*replication.Status, error) { //nolint:revive // has the shape of a method expression
+//nolint:revive // has the shape of a method expression
+func executeInit(
+	endpoint replication.Endpoint, ctx context.Context, command *replication.InitCommand,
+) (*replication.Status, error) {
 	return endpoint.Execute(ctx, &replication.Command{Init: command})
 }
 
-func executeDeclaration(endpoint replication.Endpoint, ctx context.Context, declaration *replication.Declaration) (*replication.Status, error) { //nolint:revive // as above
+//nolint:revive // as above
+func executeFreeze(
+	endpoint replication.Endpoint, ctx context.Context, command *replication.Command,
+) (*replication.Status, error) {
+	return endpoint.Execute(ctx, &replication.Command{Freeze: command.Freeze})
+}
+
+//nolint:revive // as above
+func executeDeclaration(
+	endpoint replication.Endpoint, ctx context.Context, declaration *replication.Declaration,
+) (*replication.Status, error) {
 	return endpoint.Execute(ctx, &replication.Command{Declaration: declaration})
 }
 
-func executeMemberCommand(endpoint replication.Endpoint, ctx context.Context, command *replication.MemberCommand) (*replication.Status, error) { //nolint:revive // as above
+//nolint:revive // as above
+func executeMemberCommand(
+	endpoint replication.Endpoint, ctx context.Context, command *replication.MemberCommand,
+) (*replication.Status, error) {
 	return endpoint.Execute(ctx, &replication.Command{Members: command})
 }
 

@@ -29,7 +29,7 @@ type Heartbeat struct {
 	isActive, isScheduled bool
 }
 
-// getTickCount leaves one tick as slack, because the first and the last tick of a silence are incomplete.
+// getTickCount leaves one tick as slack, because the first and the last tick of an idle time are incomplete.
 func (b *Heartbeat) getTickCount() int64 {
 	return int64(b.Sender.GetHeartbeatInterval()/heartbeatTick) - 1
 }
@@ -109,7 +109,7 @@ func (h *Heartbeats) advanceTick() []*Heartbeat {
 	slot := &h.due[now%int64(len(h.due))]
 	elements := *slot
 	*slot = nil
-	silent := elements[:0]
+	unresponsive := elements[:0]
 	for _, b := range elements {
 		switch dueTick := b.sentTick.Load() + b.getTickCount(); {
 		case !b.isActive:
@@ -119,8 +119,8 @@ func (h *Heartbeats) advanceTick() []*Heartbeat {
 			h.schedule(b, min(dueTick, now+minHeartbeatTickCount))
 		default:
 			h.schedule(b, now+minHeartbeatTickCount)
-			silent = append(silent, b)
+			unresponsive = append(unresponsive, b)
 		}
 	}
-	return silent
+	return unresponsive
 }

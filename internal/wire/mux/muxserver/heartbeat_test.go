@@ -8,7 +8,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-func TestHeartbeatFollowsOnlySilenceOnAnActiveSession(t *testing.T) {
+func TestHeartbeatFollowsOnlyIdleTimeOnAnActiveSession(t *testing.T) {
 	for _, interval := range []time.Duration{kv.ActiveHeartbeatInterval, time.Second, kv.MaxHeartbeatInterval} {
 		checkHeartbeatTicks(t, interval)
 	}

@@ -18,9 +18,9 @@ const (
 	// Each tick reaches the sessions of one shard, so few of their updates precede a request in the workers' queue.
 	tickInterval = 50 * time.Millisecond
 	shardCount   = int64(kv.ProgressInterval / tickInterval)
-	// A connection ends after maxSilentTickCount ticks without a frame. A pause of the server counts as one tick.
-	maxSilentTickCount = 200
-	ticksPerPong       = 10
+	// A connection ends after maxIdleTickCount ticks without a frame. A pause of the server counts as one tick.
+	maxIdleTickCount = 200
+	ticksPerPong     = 10
 )
 
 var (
@@ -30,11 +30,10 @@ var (
 
 // multiplexer holds the channels of a multiplexed connection. Its one timer serves all their sessions.
 type multiplexer struct {
-	connection      *connection
-	silentTickCount atomic.Int32
-	channelCount    atomic.Int32
-	batches         batchTable
-	pacer           mux.WritePacer
+	connection    *connection
+	idleTickCount atomic.Int32
+	channelCount  atomic.Int32
+	pacer         mux.WritePacer
 
 	mutex sync.Mutex
 	// shards holds each channel until its FrameClose has left the outbox, which bounds the queue of those frames.
@@ -46,10 +45,11 @@ type multiplexer struct {
 
 func startMultiplexer(c *connection) *multiplexer {
 	m := &multiplexer{connection: c}
+	c.server.multiplexerCount.Add(1)
 	for index := range m.shards {
 		m.shards[index] = map[mux.SessionID]*channel{}
 	}
-	m.batches.open, m.pacer.Outbox = map[batchKey]*batch{}, &c.outbox
+	m.pacer.Outbox = &c.outbox
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.timer = time.AfterFunc(tickInterval, m.handleTick)
@@ -58,11 +58,11 @@ func startMultiplexer(c *connection) *multiplexer {
 
 func (m *multiplexer) handleTick() {
 	due, tickCount := m.advanceTick()
-	switch silentTickCount := m.silentTickCount.Add(1); {
-	case silentTickCount > maxSilentTickCount:
+	switch idleTickCount := m.idleTickCount.Add(1); {
+	case idleTickCount > maxIdleTickCount:
 		m.connection.transport.Close()
 		return
-	case silentTickCount <= ticksPerPong && tickCount%ticksPerPong == 0:
+	case idleTickCount <= ticksPerPong && tickCount%ticksPerPong == 0:
 		// The gateway's frames arrive, although its pings may wait behind a backlog of them.
 		m.connection.sendPong(0)
 	}
@@ -89,9 +89,14 @@ func (m *multiplexer) getShard(id mux.SessionID) map[mux.SessionID]*channel {
 	return m.shards[int64(id)%shardCount]
 }
 
+// takeWriteToken is mux.WritePacer.TakeToken.
+func (m *multiplexer) takeWriteToken() bool {
+	return m.pacer.TakeToken(int(m.channelCount.Load()), int(m.connection.server.multiplexerCount.Load()))
+}
+
 // flushOutbox follows Outbox.QueueMessage.
 func (m *multiplexer) flushOutbox() {
-	if m.pacer.TakeTurn(int(m.channelCount.Load())) {
+	if m.takeWriteToken() {
 		m.connection.outbox.FlushInBatch()
 	}
 }
@@ -153,7 +158,8 @@ func (m *multiplexer) openChannel(id mux.SessionID, body mux.Payload) error {
 // openSession counts h in Server.multiplexedCount, also if it fails.
 func (m *multiplexer) openSession(h *channel, body mux.Payload) error {
 	if m.connection.server.multiplexedCount.Add(1) > maxMultiplexedCount {
-		return kv.NewError(kv.CodeLimitExceeded, "the server has reached its limit of %d multiplexed sessions", maxMultiplexedCount)
+		return kv.NewError(kv.CodeLimitExceeded, "the server has reached its limit of %d multiplexed sessions",
+			maxMultiplexedCount)
 	}
 	opening, err := h.decodeOpening(body)
 	if err != nil {
@@ -202,6 +208,7 @@ func (m *multiplexer) releaseChannel(h *channel) {
 
 // close ends every session. It follows the read loop.
 func (m *multiplexer) close() {
+	m.connection.server.multiplexerCount.Add(-1)
 	m.mutex.Lock()
 	var channels []*channel
 	for _, shard := range m.shards {

@@ -5,8 +5,11 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-// executeCommand gives the lock delay to a takeover by an orchestrator of v0.2.0, which does not say whether writes are lost.
-func executeCommand(endpoint replication.Endpoint, call *serverCall, command *replication.Command) (*replication.Status, error) {
+// executeCommand gives the lock delay to a takeover by an orchestrator of v0.2.0, which does not say whether writes are
+// lost.
+func executeCommand(
+	endpoint replication.Endpoint, call *serverCall, command *replication.Command,
+) (*replication.Status, error) {
 	transition, getClusterVersion := command.Transition, call.channel.connection.server.backend.GetRequiredVersion
 	isUncompared := transition != nil && transition.Kind == replication.Takeover &&
 		transition.Compared == replication.Position{}

@@ -10,14 +10,16 @@ import (
 
 // Proxy carries the sessions of clients to nodes. A gateway has one.
 type Proxy interface {
-	// OpenClient takes a client's connection, and returns the state for its FrameAccept. It must send nothing before Start.
+	// OpenClient takes a client's connection, and returns the state for its FrameAccept. It must send nothing before
+	// Start.
 	OpenClient(connection ProxyConnection) (ProxyClient, *mux.GatewayState, error)
 	// EvictStandby closes one standby connection, if there is any.
 	EvictStandby()
 	CountStandbys() int64
 }
 
-// ProxyConnection is what a Proxy uses of a connection. The server handles its pings and markers, and checks its frames.
+// ProxyConnection is what a Proxy uses of a connection. The server handles its pings and markers, and checks its
+// frames.
 type ProxyConnection struct {
 	Peer    Peer
 	Outbox  *mux.Outbox
@@ -54,7 +56,8 @@ func (c *connection) openProxyClient(isStandby bool) (*mux.GatewayState, error) 
 	if server.clientCount.Load() >= server.maxClientCount/4*3 {
 		if isStandby {
 			return nil, kv.NewError(kv.CodeLimitExceeded,
-				"the gateway accepts no standby connection above three quarters of its limit of %d connections", server.maxClientCount)
+				"the gateway accepts no standby connection above three quarters of its limit of %d connections",
+				server.maxClientCount)
 		}
 		server.backend.Proxy.EvictStandby()
 	}
@@ -62,7 +65,9 @@ func (c *connection) openProxyClient(isStandby bool) (*mux.GatewayState, error) 
 		return nil, err
 	}
 	c.root.account = server.openAccount(server.budgets.Clients, peer, c.transport.Close)
-	client, state, err := server.backend.Proxy.OpenClient(ProxyConnection{peer, &c.outbox, c.root.account, c.transport.Close, isStandby})
+	client, state, err := server.backend.Proxy.OpenClient(ProxyConnection{
+		peer, &c.outbox, c.root.account, c.transport.Close, isStandby,
+	})
 	if err != nil {
 		server.ReleaseClient()
 		return nil, err

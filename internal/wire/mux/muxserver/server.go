@@ -34,6 +34,7 @@ type Server struct {
 	backend Backend
 	// batchService is backend.Service, or nil.
 	batchService kv.BatchService
+	batches      batchTable
 	workers      wakeup.Pool
 
 	heartbeats Heartbeats
@@ -42,8 +43,8 @@ type Server struct {
 	clientCount    atomic.Int64
 	refusedCount   atomic.Int64
 	refusalLog     rate.Sometimes
-	// multiplexedCount counts the sessions of all multiplexed connections.
-	multiplexedCount atomic.Int64
+	// multiplexerCount counts the multiplexed connections, and multiplexedCount the sessions of all of them.
+	multiplexerCount, multiplexedCount atomic.Int64
 
 	cpuMeter    hoststat.CPUMeter
 	budgets     *budget.Set
@@ -54,6 +55,7 @@ type Server struct {
 func NewServer(format codec.Format, backend Backend) *Server {
 	s := &Server{format: format, backend: backend, maxClientCount: network.GetMaxClientCount()}
 	s.batchService, _ = backend.Service.(kv.BatchService)
+	s.batches.open = map[batchKey]*batch{}
 	s.refusalLog.First, s.refusalLog.Interval = 1, refusalLogInterval
 	s.evictionLog.First, s.evictionLog.Interval = 1, refusalLogInterval
 	s.budgets = cmp.Or(backend.Budgets, budget.ProcessSet)

@@ -143,7 +143,8 @@ func (s *session) sendUpdates(resume func()) (isParked bool) {
 			s.sendUpdate(update, false)
 		case !s.channel.isMultiplexed():
 			s.periodicUpdate.Store(update)
-		case update.Progress != s.sentProgress || update.Sequence != s.sentSequence || s.getChangedFlow() != nil:
+		case update.Notice != nil || update.Progress != s.sentProgress || update.Sequence != s.sentSequence ||
+			s.getChangedFlow() != nil:
 			// No heartbeat of this server would carry it.
 			s.sendUpdate(update, true)
 		}
@@ -179,7 +180,8 @@ func (s *session) sendUpdate(update *kv.Update, isDeferrable bool) {
 	var next mux.Message
 	isLarge := size > mux.BlockBytes
 	if isLarge {
-		// Its encoding can outlast the client's silence timeout, so heartbeats must continue. A later update carries the Flow.
+		// Its encoding can outlast the client's idle timeout, so heartbeats must continue. A later update carries the
+		// Flow.
 		next = mux.EncodeMessage(s.connection.server.format, s.getHeader(), update)
 	}
 	s.sendMutex.Lock()
@@ -233,7 +235,8 @@ func (s *session) getChangedFlow() *kv.Flow {
 	return nil
 }
 
-// encodeUpdate adds a changed Flow to update, and charges the account and the window for it. The caller holds sendMutex.
+// encodeUpdate adds a changed Flow to update, and charges the account and the window for it. The caller holds
+// sendMutex.
 func (s *session) encodeUpdate(update *kv.Update) mux.Message {
 	if flow := s.getChangedFlow(); flow != nil {
 		update.Flow = flow
@@ -287,14 +290,16 @@ func (s *session) SendHeartbeat() {
 	}
 }
 
-// queuePendingUpdate puts periodicUpdate or a changed Flow, if any, into the write of the reply that the caller sends next.
+// queuePendingUpdate puts periodicUpdate or a changed Flow, if any, into the write of the reply that the caller sends
+// next.
 func (s *session) queuePendingUpdate() {
 	if s.periodicUpdate.Load() == nil && s.getChangedFlow() == nil || !s.sendMutex.TryLock() {
 		return
 	}
 	defer s.sendMutex.Unlock()
 	if s.hasSpareWindow() {
-		s.connection.outbox.QueueMessage(s.markDeferrable(s.encodeUpdate(cmp.Or(s.periodicUpdate.Swap(nil), &kv.Update{}))))
+		s.connection.outbox.QueueMessage(
+			s.markDeferrable(s.encodeUpdate(cmp.Or(s.periodicUpdate.Swap(nil), &kv.Update{}))))
 	}
 }
 

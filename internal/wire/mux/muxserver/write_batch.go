@@ -4,7 +4,9 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
-func forwardWrites(relay replication.Relay, call *serverCall, batch *replication.WriteBatch) (*replication.WriteResults, error) {
+func forwardWrites(
+	relay replication.Relay, call *serverCall, batch *replication.WriteBatch,
+) (*replication.WriteResults, error) {
 	results, err := relay.ForwardWrites(call.charge.NewWriteContext(call.ctx), batch)
 	if err != nil || results == nil {
 		return nil, err

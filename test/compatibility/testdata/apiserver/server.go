@@ -40,7 +40,8 @@ func findFreeAddresses(t testing.TB) (addresses [3]string) {
 
 // startServer returns once the process listens at address.
 func startServer(t testing.TB, address string, arguments ...string) {
-	server := exec.Command(os.Getenv("CUTOVER"), append(arguments, "--listen", address, "--cluster", "c", "--version", "v2")...)
+	server := exec.Command(os.Getenv("CUTOVER"),
+		append(arguments, "--listen", address, "--cluster", "c", "--version", "v2")...)
 	requireNoError(t, server.Start())
 	t.Cleanup(func() {
 		_ = server.Process.Kill()
@@ -64,10 +65,12 @@ func RunEtcd(t testing.TB, config *embed.Config) *kubernetes.Client {
 	}
 	startServer(t, node, "serve", "node", "--name", "n1", "--peers", "n1="+peer, "--data-dir", t.TempDir())
 	requireNoError(t, exec.Command(os.Getenv("CUTOVER"), "init", "--endpoints", node, "--protocol", "v2").Run())
-	startServer(t, gateway, "serve", "gateway", "--name", "g1", "--endpoints", node, "--etcd-progress-interval", progressInterval.String())
+	startServer(t, gateway, "serve", "gateway", "--name", "g1", "--endpoints", node, "--etcd-progress-interval",
+		progressInterval.String())
 	etcd, err := kubernetes.New(clientv3.Config{Endpoints: []string{gateway}, Logger: zap.NewNop()})
 	requireNoError(t, err)
 	t.Cleanup(func() { etcd.Close() })
-	etcd.KV, etcd.Kubernetes = storagetesting.NewKVRecorder(etcd.KV), storagetesting.NewKubernetesRecorder(etcd.Kubernetes)
+	etcd.KV, etcd.Kubernetes = storagetesting.NewKVRecorder(etcd.KV),
+		storagetesting.NewKubernetesRecorder(etcd.Kubernetes)
 	return etcd
 }

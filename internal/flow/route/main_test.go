@@ -1,0 +1,9 @@
+package route
+
+import (
+	"testing"
+
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+func TestMain(m *testing.M) { testsupport.RunSimulations(m) }

@@ -1,0 +1,87 @@
+//go:build knownissues
+
+package knownissues_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+const largeValueBytes = 100_000
+
+// mountDisk mounts an empty file system of sizeMiB at path until the test ends. With MS_REMOUNT it changes the size.
+func mountDisk(t *testing.T, path string, sizeMiB int, flags uintptr) {
+	testsupport.RequireNoError(t, unix.Mount("tmpfs", path, "tmpfs", flags, fmt.Sprintf("size=%dm", sizeMiB)))
+	if flags&unix.MS_REMOUNT == 0 {
+		t.Cleanup(func() { testsupport.RequireNoError(t, unix.Unmount(path, unix.MNT_DETACH)) })
+	}
+}
+
+// fillDisk extends the file at path until its file system has no free block.
+func fillDisk(t *testing.T, path string) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	testsupport.RequireNoError(t, err)
+	defer file.Close()
+	for block := make([]byte, 1<<20); err == nil; {
+		_, err = file.Write(block)
+	}
+	if !errors.Is(err, unix.ENOSPC) {
+		t.Fatal(err)
+	}
+}
+
+func TestFullDisksPreventNoElection(t *testing.T) {
+	directory := t.TempDir()
+	mountDisk(t, directory, 512, 0)
+	s := startSource(t, directory)
+	writer, fillerPath := s.openClient(s.Source.Endpoints...), filepath.Join(directory, "filler")
+	fillDisk(t, fillerPath)
+	// The puts use up the space that the logs have preallocated.
+	testsupport.WaitUntil(t, waitTimeout, "a put fails", func() bool {
+		return s.putKey(writer, 2*time.Second, largeValueBytes) != nil
+	})
+	testsupport.RequireNoError(t, s.readKey(waitTimeout, s.Source.Endpoints...))
+
+	s.testbed.ResolveTarget(t.Context(), s.monitor, "old_leader", nil).Terminate()
+	err := s.readKey(outageTimeout, s.Source.Endpoints...)
+
+	testsupport.RequireNoError(t, os.Remove(fillerPath))
+	testsupport.RequireNoError(t, s.readKey(waitTimeout, s.Source.Endpoints...))
+	testsupport.ExpectFailure(t, "bug-full-disks-stop-progress", err != nil,
+		"without the leader, a read failed until there was space: %v", err)
+}
+
+func TestNodeWhoseLogHasFilledItsDiskCatchesUp(t *testing.T) {
+	const diskMiB = 10
+	s := startSource(t, "")
+	node, endpoint := s.testbed.Select(0, testbed.RoleSource)[:1], s.Source.Endpoints[0]
+	restart := node.Kill()
+	mountDisk(t, node[0].DataDirectory, diskMiB, 0)
+	t.Cleanup(node.Terminate)
+	restart()
+	testsupport.RequireNoError(t, s.readKey(waitTimeout, endpoint))
+
+	writer := s.openClient(s.Source.Endpoints[1:]...)
+	for range 120 {
+		testsupport.RequireNoError(t, s.putKey(writer, waitTimeout, largeValueBytes))
+	}
+	revision, err := writer.Put(t.Context(), testKey, nil)
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, writer.Compact(t.Context(), revision))
+	node.Kill()()
+	err = s.readKey(outageTimeout, endpoint)
+
+	mountDisk(t, node[0].DataDirectory, 200, unix.MS_REMOUNT)
+	testsupport.RequireNoError(t, s.readKey(waitTimeout, endpoint))
+	testsupport.ExpectFailure(t, "bug-full-disks-stop-progress", err != nil,
+		"the keys need a few bytes, but the node served no read until its disk of %d MiB grew: %v", diskMiB, err)
+}

@@ -1,2 +1,0 @@
-#!/usr/bin/env bash
-exec "$(dirname "$0")/run-case.sh" own_log_fills_disk "$@"
