@@ -14,10 +14,12 @@ const (
 	Version3 Number = 3
 	// Version4 has the rules that docs/upgrades.md lists for it.
 	Version4 Number = 4
+	// Version5 has the rules that docs/upgrades.md lists for it.
+	Version5 Number = 5
 	// Oldest is the lowest version at which a cluster serves, and the lowest build that a process talks to.
 	Oldest = Version3
 	// Current is the version of this build.
-	Current Number = 4
+	Current Number = 5
 )
 
 // CheckSupported returns an error if subject needs a newer build than this one.
