@@ -373,6 +373,8 @@ func (l *loop) tick(now time.Time) {
 	}
 	l.releaseObsoleteSnapshot(status.GetCommit())
 	if l.tickCount%l.node.tuning.compactionTicks == 0 {
+		// Raft may hold a snapshot offer from this step, whose index enters resumeIndexes only when it is sent.
+		l.flush()
 		l.retention.trim(l.node.storage, l.replica.members.listIDs(), status.Applied, l.node.checkpoints.current.Load(),
 			l.node.transport.isConnected)
 	}

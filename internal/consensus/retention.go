@@ -93,8 +93,9 @@ func (r *logRetention) trim(
 		r.sizes.findIndexWithin(checkpointCostFactor*current.byteCount)
 	trimIndex := min(tailIndex, current.id.Index)
 	for _, member := range members {
+		// A connected member whose index precedes this log fetches a checkpoint, which this log may have to continue.
 		index := r.resumeIndexes[member-1]
-		if index >= max(limitIndex, costIndex) || index >= r.sizes.baseIndex && isConnected(member) {
+		if index >= max(limitIndex, costIndex) || isConnected(member) {
 			trimIndex = min(trimIndex, max(index, limitIndex))
 		}
 	}

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -59,13 +60,13 @@ func TestRetentionTrim(t *testing.T) {
 	}
 }
 
-func TestRetentionForgetsAMemberThatTheLogNoLongerReaches(t *testing.T) {
+func TestRetentionKeepsTheLimitForAConnectedMemberThatTheLogNoLongerReaches(t *testing.T) {
 	storage := newLogStorage(nil)
 	retention := logRetention{
 		tailBytes: 10 * entryOverheadBytes, maxBytes: 60 * entryOverheadBytes, resumeIndexes: []uint64{20},
 	}
 	for _, step := range []struct{ snapshotIndex, applied, expectedFirstIndex uint64 }{
-		{0, 70, 21}, {0, 90, 31}, {0, 100, 91}, {500, 100, 501}, {0, 530, 521},
+		{0, 70, 21}, {0, 90, 31}, {0, 100, 41}, {500, 100, 501}, {0, 530, 501}, {0, 600, 541},
 	} {
 		if step.snapshotIndex > 0 {
 			testsupport.RequireNoError(t, storage.resetTo(entryID{Term: 9, Index: step.snapshotIndex}))
@@ -170,4 +171,48 @@ func TestAbsentMemberCatchesUpFromLogThatIsCheaperThanCheckpoint(t *testing.T) {
 		}
 		return true
 	})
+}
+
+// The rejection that causes an offer and a tick that trims the log fall into one step of the loop.
+func TestTrimInTheStepOfAnOfferKeepsTheOfferedLog(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.startAll()
+	c.write(0, 10)
+	c.writeDurably(0)
+	c.stopAll()
+	n := openNode(t, c, 0)
+	term, last := n.storage.getPosition()
+	// The log for an absent member is retained while it is cheaper than this checkpoint.
+	n.checkpoints.current.Store(&savedCheckpoint{checkpoint{id: last}, 1 << 20})
+	const offeredIndex = 5
+	testsupport.RequireNoError(t, n.storage.Compact(offeredIndex))
+	n.transport.startLink = func(*link) {}
+	n.transport.updateLinks(n.getMembers())
+	applier := newApplier(n)
+	l, err := newLoop(n, joinDecision{}, newAppender(n, applier), applier)
+	testsupport.RequireNoError(t, err)
+	l.retention.tailBytes = 0
+	stepResponse := func(kind raftpb.MessageType, from nodeID, response *raftpb.Message) {
+		response.Type, response.From, response.Term = kind.Enum(), new(uint64(from)), new(term+1)
+		testsupport.RequireNoError(t, l.replica.raft.Step(response))
+	}
+	testsupport.RequireNoError(t, l.replica.raft.Campaign())
+	for _, kind := range []raftpb.MessageType{raftpb.MsgPreVoteResp, raftpb.MsgVoteResp} {
+		for _, peer := range l.replica.peers {
+			stepResponse(kind, peer, new(raftpb.Message))
+		}
+	}
+	l.flush()
+
+	lagging := l.replica.peers[0]
+	stepResponse(raftpb.MsgAppResp, lagging,
+		&raftpb.Message{Index: &last.Index, Reject: new(true), RejectHint: new(uint64(1))})
+	l.tick(time.Now())
+	l.flush()
+	firstIndex, _ := n.storage.FirstIndex()
+	if resumeIndex := l.retention.resumeIndexes[lagging-1]; resumeIndex != offeredIndex || firstIndex != offeredIndex+1 {
+		t.Errorf("the offer names index %d and the log starts at %d, expected %d and %d", resumeIndex, firstIndex,
+			offeredIndex, offeredIndex+1)
+	}
 }
