@@ -9,14 +9,6 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-const (
-	// EtcdReservedStart is the first key that a migration from unmodified etcd reserves.
-	EtcdReservedStart = "\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xff\xffcutover/"
-	// EtcdEpochKey is a v2 target's only record of such a migration. The operator deletes it once no process has that
-	// plan.
-	EtcdEpochKey = EtcdReservedStart + "epoch"
-)
-
 // NodeRole is a node's part in its Raft group. The values are those of consensus.Role.
 type NodeRole uint8
 

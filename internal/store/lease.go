@@ -39,6 +39,9 @@ func appendRenewals(renewals []kv.LeaseRenewal, request *kv.RenewRequest) []kv.L
 
 func (n *Node) renewLeases(ctx context.Context, renewals []kv.LeaseRenewal) (*kv.Response, error) {
 	for {
+		if err := n.current.Load().checkEtcdMigration(ctx); err != nil {
+			return nil, err
+		}
 		round, first := n.renewals.join(renewals...)
 		select {
 		case <-ctx.Done():
@@ -47,6 +50,10 @@ func (n *Node) renewLeases(ctx context.Context, renewals []kv.LeaseRenewal) (*kv
 		case <-round.done:
 		}
 		if round.err == nil {
+			// The round may have waited for an import.
+			if err := n.current.Load().checkEtcdMigration(ctx); err != nil {
+				return nil, err
+			}
 			response := *round.result
 			response.Leases = response.Leases[first : first+len(renewals)]
 			return &response, nil

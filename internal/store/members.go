@@ -29,7 +29,7 @@ func (n *Node) changeMembers(ctx context.Context, command *replication.MemberCom
 	member, v := command.Member, n.current.Load()
 	membership := n.GetMembership()
 	var err error
-	if membership.HasEtcdEpochKey, err = v.hasEtcdEpochKey(); err != nil {
+	if _, membership.HasEtcdEpochKey, err = v.readEtcdEpoch(); err != nil {
 		return nil, err
 	}
 	// A change that a migration has interrupted can still be undone.
@@ -56,18 +56,6 @@ func (n *Node) changeMembers(ctx context.Context, command *replication.MemberCom
 		status.Membership.HasEtcdEpochKey = membership.HasEtcdEpochKey
 	}
 	return status, err
-}
-
-// hasEtcdEpochKey is false unless the cluster is a standalone primary, which the target of a migration from etcd is
-// throughout.
-func (v *view) hasEtcdEpochKey() (bool, error) {
-	if !v.Control.ClaimsAuthority(v.Name) || v.Control.Phase != replication.PhaseReady ||
-		v.Control.Configuration.Mode != replication.ModeStandalone {
-		return false, nil
-	}
-	request := &kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey(replication.EtcdEpochKey)}}}
-	response, err := v.Read(request, func() error { return nil })
-	return err == nil && len(response.Result.Range.KVs) > 0, err
 }
 
 // GetMembership returns the newest membership that the node knows.

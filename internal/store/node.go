@@ -116,6 +116,8 @@ type view struct {
 	// isRecovering means that the view may hold revisions that a restart command will call uncertain. Nothing in it may
 	// leave the node.
 	isRecovering bool
+	// requiresEtcdGateways is replication.RequiresEtcdGateways for the view's keys.
+	requiresEtcdGateways bool
 }
 
 var (
@@ -183,7 +185,8 @@ func (n *Node) Do(ctx context.Context, request *kv.Request) (*kv.Response, error
 		named.Group, request = kv.DefaultGroup, &named
 	}
 	response, err := n.dispatch(ctx, request, serving.LocalOrigin)
-	if err != nil && ctx.Err() == nil && kv.ConvertError(err).Code == kv.CodeUnavailable {
+	if err != nil && ctx.Err() == nil && kv.ConvertError(err).Code == kv.CodeUnavailable &&
+		kv.ConvertError(err) != errEtcdMigration {
 		n.failedRequestCount.Add(1)
 	}
 	return response, err

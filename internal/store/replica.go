@@ -136,6 +136,7 @@ func (n *Node) publishView() {
 	} else {
 		next.role = previous.role
 	}
+	next.recordEtcdMigration(previous)
 	n.grace.recordFirstLease(previous, next)
 	n.current.Store(next)
 	if previous != nil && next.Keys != previous.Keys {

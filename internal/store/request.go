@@ -21,6 +21,12 @@ func (n *Node) runAttempt(
 		var confirmation *replication.Confirmation
 		var response *kv.Response
 		var err error
+		if (step.Action == serving.Propose || step.Action == serving.Read) &&
+			attempt.SenderEpoch == serving.LocalOrigin && isEtcdMigrationChecked(attempt.Request) {
+			if err := latest.checkEtcdMigration(ctx); err != nil {
+				return nil, err
+			}
+		}
 		switch step.Action {
 		case serving.PassBarrier:
 			err = n.raft.ReadBarrier(ctx)

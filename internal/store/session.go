@@ -6,8 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state/watch"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -103,6 +105,10 @@ func (s *session) scheduleTick(delay time.Duration) {
 // isMonitor is true for a gateway's own session.
 func (s *session) isMonitor() bool { return s.hello.IsMonitor && s.hello.IsMultiplexed }
 
+func (s *session) isEtcdMigration() bool {
+	return s.node.format == codec.V2 && replication.IsEtcdMigrationSession(&s.hello)
+}
+
 func (s *session) wake() { s.ready.Send() }
 
 // Send implements kv.Session.
@@ -180,6 +186,11 @@ func (s *session) poll() (*kv.Update, error) {
 	s.mutex.Unlock()
 
 	update := s.stream.Poll()
+	// A view is published before its events, so this one is at least as recent as the update.
+	if s.node.current.Load().requiresEtcdGateways && !s.isEtcdMigration() &&
+		(s.stream.GetWatchCount() > 0 || len(update.Watches)+len(update.Ended) > 0) {
+		return nil, errEtcdMigration
+	}
 	// A new version wakes no session, so the progress timers spread it out.
 	update.Topology = s.topologyCursor.Advance(&s.node.current.Load().Control.Topology)
 	isRequested = isRequested || update.Topology != nil

@@ -59,7 +59,6 @@ func TestStandbyRefusesEveryWriteAfterASnapshot(t *testing.T) {
 
 		if target.binary == v2Binary {
 			target.restartNodes()
-			target.connectThroughGateway()
 		} else {
 			target.children[0].Kill()
 			target.start()

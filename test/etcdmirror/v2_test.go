@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -20,7 +21,9 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/cli"
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
@@ -28,6 +31,8 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state/lease"
+	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -52,7 +57,6 @@ func (c *realCluster) startServer(name string, arguments ...string) {
 	c.children = append(c.children, child)
 }
 
-// restartNodes also ends the gateway of c.direct.
 func (c *realCluster) restartNodes(flags ...string) {
 	for _, child := range c.children {
 		child.Kill()
@@ -68,7 +72,7 @@ func (c *realCluster) restartNodes(flags ...string) {
 	}
 }
 
-// importSnapshot replaces the v2 cluster. c.direct reaches it through an ordinary gateway.
+// importSnapshot replaces the v2 cluster.
 func (c *realCluster) importSnapshot(path string) {
 	c.directory = c.tb.TempDir()
 	c.restartNodes(c.nodeFlags...)
@@ -78,13 +82,21 @@ func (c *realCluster) importSnapshot(path string) {
 	if output, err := command.CombinedOutput(); err != nil {
 		c.tb.Fatalf("%v: %v\n%s", command, err, output)
 	}
-	c.connectThroughGateway()
+	c.connectAsMigration()
 }
 
-func (c *realCluster) connectThroughGateway() {
-	gateway := c.hosts[0] + ":2579"
-	c.startServer("gateway", "gateway", "--listen", gateway, "--endpoints", strings.Join(c.addresses, ","))
-	direct, err := clientv3.New(clientv3.Config{Endpoints: []string{gateway}, Logger: zap.NewNop()})
+// connectAsMigration gives c.direct a session like that of a migration's process, because v2 refuses any other.
+func (c *realCluster) connectAsMigration() {
+	listener, err := net.Listen("tcp", c.hosts[0]+":0")
+	testsupport.RequireNoError(c.tb, err)
+	server, node := grpc.NewServer(grpc.MaxRecvMsgSize(math.MaxInt32)), wire.NewNodeService(codec.V2, c.addresses[0], nil)
+	etcdapi.Register(server, node, etcdapi.Member{GetStatus: func() etcdapi.MemberStatus {
+		return etcdapi.MemberStatus{Leader: c.hosts[0]}
+	}})
+	go func() { _ = server.Serve(listener) }()
+	c.tb.Cleanup(node.Close)
+	c.tb.Cleanup(server.Stop)
+	direct, err := clientv3.New(clientv3.Config{Endpoints: []string{listener.Addr().String()}, Logger: zap.NewNop()})
 	testsupport.RequireNoError(c.tb, err)
 	c.tb.Cleanup(func() { direct.Close() })
 	c.direct = direct

@@ -173,6 +173,25 @@ func TestClientThatNeverReadsBlocksNoReadOfItsGroup(t *testing.T) {
 	}
 }
 
+// The gateway would charge the client's account for such a frame, and never release that.
+func TestPingOrMarkerOfASessionEndsItsClient(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, codec.V2)
+	gateway := startGateway(t, node)
+	for _, frameType := range []mux.FrameType{mux.FramePing, mux.FrameMarker} {
+		invalid := dialRawClient(t, gateway, node)
+		frames := invalid.AppendFrame(nil, mux.Frame{Header: mux.Header{Type: frameType, Session: 1}})
+		testsupport.RequireNoError(t, invalid.Write(frames))
+		for answer := mux.FrameType(0); answer != mux.FrameClose; {
+			frame, err := invalid.ReadFrame()
+			testsupport.RequireNoError(t, err)
+			if answer = frame.Type; answer == mux.FramePong || answer == mux.FrameMarker {
+				t.Fatalf("frame type %d with a session was answered, expected FrameClose", frameType)
+			}
+		}
+	}
+}
+
 func TestInvalidFramesEndOnlyTheirClient(t *testing.T) {
 	t.Parallel()
 	node := startNode(t, codec.V2)

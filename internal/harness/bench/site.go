@@ -30,7 +30,8 @@ type site struct {
 	plan.Site
 	testbed.SiteMonitor
 	index int
-	// clientCredentials is nil without TLS. dial connects to a node as that client.
+	// clientCredentials is nil without TLS.
+	// dial connects to a node as that client, or to etcd's v2 target as a gateway.
 	clientCredentials *client.Credentials
 	dial              network.DialFunc
 	harness           *workload.Harness
@@ -61,6 +62,10 @@ func (s *site) loadCredentials(root string) error {
 	}
 	s.dial = certs.NewSiteDialer(credentials, network.DialTCP, s.Site)
 	if s.IsEtcd() {
+		// A v2 target refuses clients until the retire.
+		if credentials, err = certs.Load(root, certs.GetGateway(s.Name, s.Site.Gateways[0].Name)); err != nil {
+			return err
+		}
 		s.dial = credentials.WrapDialer(network.DialTCP, certs.GetNode(s.Name, s.Site.Target))
 	}
 	s.clientCredentials, err = client.LoadCredentials(certs.GetDirectory(root, identity))
@@ -169,7 +174,7 @@ func (c siteCluster) dialNode(ctx context.Context, node cluster.NodeView) (send 
 			return workload.SendToEtcd(ctx, member, request)
 		}, func() {}, nil
 	}
-	hello := kv.Hello{Client: kv.ClientID(time.Now().UnixNano())}
+	hello := kv.Hello{Client: kv.ClientID(time.Now().UnixNano()), Unmanaged: c.site.IsEtcd()}
 	connection, err := wire.DialSession(ctx, c.Version, node.Address, hello, c.site.dial)
 	if err != nil {
 		return nil, nil, err

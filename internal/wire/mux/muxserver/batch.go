@@ -22,9 +22,9 @@ const (
 
 // batchKey is equal for the requests that may share a batch.
 type batchKey struct {
-	method     mux.Method
-	group      string
-	isDeferred bool
+	method                      mux.Method
+	group                       string
+	isDeferred, isEtcdMigration bool
 }
 
 // batch is calls of any of a server's sessions that arrive together. They share a goroutine, the backend's waits, and
@@ -68,7 +68,7 @@ func (call *serverCall) decodeEarly() {
 
 // addCall reports whether call has joined a batch. The caller holds the mutex of the call's channel.
 func (t *batchTable) addCall(call *serverCall) bool {
-	request, key := call.request, batchKey{method: call.header.Method}
+	request, key := call.request, batchKey{method: call.header.Method, isEtcdMigration: call.channel.isEtcdMigration}
 	if request == nil || !request.IsBatchable() || (request.Renew != nil) != (key.method == mux.MethodRenew) {
 		return false
 	}
@@ -84,7 +84,7 @@ func (t *batchTable) addCall(call *serverCall) bool {
 	b := t.open[key]
 	if b == nil {
 		b = &batch{table: t, key: key, filled: make(chan struct{})}
-		b.ctx, b.cancel = context.WithCancel(context.Background())
+		b.ctx, b.cancel = call.channel.newCallContext()
 		b.referenceCount.Store(1)
 		t.open[key] = b
 		call.channel.connection.server.startTask(b, key.method)

@@ -54,7 +54,7 @@ func (h *channel) startCall(header mux.Header, body mux.Payload) error {
 	}
 	call.startedAt = time.Now()
 	call.charge.Start(h.account, getCallCost(body.GetSize()))
-	call.ctx, call.cancel = context.WithCancel(context.Background())
+	call.ctx, call.cancel = h.newCallContext()
 	call.decodeEarly()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -1,13 +1,16 @@
 package muxserver
 
 import (
+	"context"
 	"errors"
 	"sync"
 	"sync/atomic"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/network/access"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -27,6 +30,8 @@ type channel struct {
 	session       *session
 	isRelayed     bool
 	policy        *access.Policy
+	// isEtcdMigration is replication.IsEtcdMigrationSession for the session.
+	isEtcdMigration bool
 
 	hasOfferedUpdate atomic.Bool
 
@@ -63,6 +68,7 @@ func (h *channel) openSession(hello kv.Hello, evict func()) error {
 	if h.policy, err = h.peer.identifyClient(&hello); err != nil {
 		return err
 	}
+	h.isEtcdMigration = server.format == codec.V2 && replication.IsEtcdMigrationSession(&hello)
 	backend, err := server.backend.Service.Open(hello)
 	if err != nil {
 		return kv.ConvertError(err)
@@ -70,6 +76,14 @@ func (h *channel) openSession(hello kv.Hello, evict func()) error {
 	h.account = server.openAccount(server.budgets.Clients, Peer{Address: hello.Address}, evict)
 	h.session = newSession(h, backend, hello.Group == kv.GatewayGroup && h.clientVersion < version.Current)
 	return nil
+}
+
+// newCallContext returns the context of a call, or of a batch of calls.
+func (h *channel) newCallContext() (context.Context, context.CancelFunc) {
+	if h.isEtcdMigration {
+		return context.WithCancel(replication.EtcdMigrationContext)
+	}
+	return context.WithCancel(context.Background())
 }
 
 func (h *channel) closeAccount() {

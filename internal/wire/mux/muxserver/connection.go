@@ -100,7 +100,12 @@ func (c *connection) getMessageLimit(header mux.Header) (uint64, error) {
 		return 0,
 			mux.NewMalformedError("frame type %d is out of order: a connection starts with exactly one open frame",
 				header.Type)
-	case header.Type == mux.FramePing, header.Type == mux.FrameMarker, header.Type == mux.FrameClose && isMultiplexed,
+	case header.Type == mux.FramePing, header.Type == mux.FrameMarker:
+		// They belong to the connection. A session's messages are charged to an account, which these never release.
+		if !isMultiplexed {
+			return 0, nil
+		}
+	case header.Type == mux.FrameClose && isMultiplexed,
 		header.Type == mux.FrameState && c.proxyClient != nil && !isMultiplexed:
 		return 0, nil
 	case carriesSessions && !isMultiplexed:
