@@ -17,6 +17,7 @@ func TestRenewalWaitsForNoAbandonedOrLargerRound(t *testing.T) {
 				roundSizes = append(roundSizes, len(items))
 				return &kv.Response{Leases: make([]kv.Lease, len(items))}, nil
 			})}
+		n.current.Store(&view{})
 		results := make(chan error, 3)
 		startRenewal := func(ctx context.Context, leaseCount int) {
 			go func() {
