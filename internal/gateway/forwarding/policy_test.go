@@ -136,3 +136,13 @@ func TestCorruptRecordNeverReplacesTheTopologyOfTheLog(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordOfTheEarlierReleaseOpens(t *testing.T) {
+	stored := `{"keyspace":7,"topology":{"version":5,"gateways":[{"name":"a","address":"gateway:1"}],"keyspace":7}}`
+	keeper := newRecordKeeper(Config{Logger: slog.New(slog.DiscardHandler), Stored: []byte(stored)})
+	if addresses := keeper.listGatewayAddresses(); keeper.getKeyspace() != 7 ||
+		!slices.Equal(addresses, []string{"gateway:1"}) {
+		t.Errorf("the record has keyspace %d and the gateways %q, expected those of %s", keeper.getKeyspace(),
+			addresses, stored)
+	}
+}

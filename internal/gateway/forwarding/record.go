@@ -17,24 +17,29 @@ const FileName = "topology.json"
 // record is all that a node needs in order to forward. It is stored outside the log, which a node without a quorum
 // cannot extend.
 type record struct {
-	Keyspace kv.KeyspaceID        `json:"keyspace"`
-	Topology replication.Topology `json:"topology"`
+	Keyspace kv.KeyspaceID
+	Topology replication.Topology
 }
 
 // recordFile is the content of FileName. Damage inside a string leaves valid JSON, and only a higher topology version
 // would replace the record.
 type recordFile struct {
-	// Checksum is the XXH3 hash of Record.
-	Checksum uint64          `json:"checksum"`
-	Record   json.RawMessage `json:"record"`
+	Keyspace kv.KeyspaceID   `json:"keyspace"`
+	Topology json.RawMessage `json:"topology"`
+	// Checksum is nil in a file of v0.3.0.
+	Checksum *uint64 `json:"checksum"`
 }
 
+func (f recordFile) computeChecksum() uint64 { return xxh3.HashSeed(f.Topology, uint64(f.Keyspace)) }
+
 func encodeRecord(r record) ([]byte, error) {
-	encoded, err := json.Marshal(r)
+	topology, err := json.Marshal(r.Topology)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(recordFile{Checksum: xxh3.Hash(encoded), Record: encoded})
+	file := recordFile{Keyspace: r.Keyspace, Topology: topology}
+	file.Checksum = new(file.computeChecksum())
+	return json.Marshal(file)
 }
 
 func decodeRecord(contents []byte) (r record, err error) {
@@ -42,10 +47,11 @@ func decodeRecord(contents []byte) (r record, err error) {
 	if err := json.Unmarshal(contents, &file); err != nil {
 		return r, err
 	}
-	if actual := xxh3.Hash(file.Record); actual != file.Checksum {
-		return r, fmt.Errorf("the record's checksum is %d, expected %d", actual, file.Checksum)
+	if actual := file.computeChecksum(); file.Checksum != nil && actual != *file.Checksum {
+		return r, fmt.Errorf("the record's checksum is %d, expected %d", actual, *file.Checksum)
 	}
-	err = json.Unmarshal(file.Record, &r)
+	r.Keyspace = file.Keyspace
+	err = json.Unmarshal(file.Topology, &r.Topology)
 	return r, err
 }
 
