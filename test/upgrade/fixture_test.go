@@ -17,6 +17,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/cli"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire"
@@ -38,22 +39,24 @@ const (
 	firstRelease  = "v0.1.0"
 	secondRelease = "feature-version-2"
 	thirdRelease  = "v0.2.0"
+	fourthRelease = "v0.3.0"
 )
 
 func runForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 	t.Parallel()
-	for _, release := range []string{firstRelease, secondRelease, thirdRelease} {
+	for _, release := range []string{firstRelease, secondRelease, thirdRelease, fourthRelease} {
 		t.Run(release, func(t *testing.T) { test(t, release) })
 	}
 }
 
 // extractFixture returns a private copy of one top-level directory of the archive of release.
+// It omits the file by which a node would recognize that copy, and refuse to trust it.
 func extractFixture(t *testing.T, release, name string) string {
 	t.Helper()
 	testsupport.SkipIfShort(t)
 	directory := t.TempDir()
 	if output, err := exec.Command("tar", "-xzf", "testdata/"+release+".tar.gz", "-C", directory,
-		"./"+name).CombinedOutput(); err != nil {
+		"--exclude", disk.IdentitiesName, "./"+name).CombinedOutput(); err != nil {
 		t.Fatalf("extract %s: %v: %s", name, err, output)
 	}
 	return filepath.Join(directory, name)

@@ -16,7 +16,7 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// requireLimitedClientIsRefused expects a binary of the previous release, which would not enforce the limits.
+// requireLimitedClientIsRefused expects a binary of v0.2.0, which would not enforce the limits.
 func requireLimitedClientIsRefused(t *testing.T, previousBinary string) {
 	root, n := t.TempDir(), node{codec.V1, "source", t.TempDir(), "127.77.9.1", 7100}
 	reserveHost(t, n.host)

@@ -18,8 +18,23 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// previousCommit is release v0.2.0, at feature version 3.
-const previousCommit = "537afa7"
+// previousRelease is one from which a rolling upgrade must work.
+type previousRelease struct {
+	commit  string
+	version version.Number
+}
+
+var (
+	releaseV020 = previousRelease{"537afa7", version.Version3}
+	releaseV030 = previousRelease{"b7bb8a53", version.Version4}
+)
+
+// runForEachPreviousRelease runs the releases one after the other.
+func runForEachPreviousRelease(t *testing.T, test func(*testing.T, previousRelease)) {
+	for _, release := range []previousRelease{releaseV030, releaseV020} {
+		t.Run(release.commit, func(t *testing.T) { test(t, release) })
+	}
+}
 
 func runProgram(t *testing.T, directory, program string, arguments ...string) string {
 	t.Helper()
@@ -32,19 +47,23 @@ func runProgram(t *testing.T, directory, program string, arguments ...string) st
 	return strings.TrimSpace(string(output))
 }
 
-func buildPreviousRelease(t *testing.T) string {
+func buildPreviousRelease(t *testing.T, release previousRelease) string {
 	if runProgram(t, ".", "git", "rev-parse", "--is-shallow-repository") == "true" {
-		t.Skip("a shallow clone lacks commit " + previousCommit) //nolint:forbidigo // A CI clone may be shallow.
+		t.Skip("a shallow clone lacks commit " + release.commit) //nolint:forbidigo // A CI clone may be shallow.
 	}
 	directory := t.TempDir()
-	runProgram(t, "../..", "git", "archive", "--output", filepath.Join(directory, "source.tar"), previousCommit)
+	runProgram(t, "../..", "git", "archive", "--output", filepath.Join(directory, "source.tar"), release.commit)
 	runProgram(t, directory, "tar", "-xf", "source.tar")
 	runProgram(t, directory, "go", "build", "-buildvcs=false", "./cmd/cutover")
 	return filepath.Join(directory, "cutover")
 }
 
 func TestRollingUpgradeFromThePreviousReleaseInSyncMode(t *testing.T) {
-	previousBinary := buildPreviousRelease(t)
+	runForEachPreviousRelease(t, upgradeInSyncMode)
+}
+
+func upgradeInSyncMode(t *testing.T, release previousRelease) {
+	previousBinary := buildPreviousRelease(t, release)
 	s := startLoadedSite(t, previousBinary)
 	runPrevious := func(arguments ...string) string {
 		return runProgram(t, ".", previousBinary, slices.Insert(arguments, 1, "--plan", s.steps.planPath)...)
@@ -66,7 +85,7 @@ func TestRollingUpgradeFromThePreviousReleaseInSyncMode(t *testing.T) {
 	for index, process := range processes {
 		if index == len(processes)-1 {
 			time.Sleep(upgradeRoundsDuration)
-			waitForVersion(t, version.Version3, s.clusters...)
+			waitForVersion(t, release.version, s.clusters...)
 		}
 		s.replaceProcesses(getOwnBinary(t), process)
 		checkPreviousLibrary(process.Name)
@@ -83,10 +102,16 @@ func TestRollingUpgradeFromThePreviousReleaseInSyncMode(t *testing.T) {
 }
 
 func TestRollingUpgradeWithoutALinkWaitsForTheBridges(t *testing.T) {
-	previousBinary := buildPreviousRelease(t)
-	requireLimitedClientIsRefused(t, previousBinary)
+	runForEachPreviousRelease(t, upgradeWithoutALink)
+}
+
+func upgradeWithoutALink(t *testing.T, release previousRelease) {
+	previousBinary := buildPreviousRelease(t, release)
 	s := startLoadedSite(t, previousBinary)
-	requireOverrideIsRefused(t, s)
+	if release == releaseV020 {
+		requireLimitedClientIsRefused(t, previousBinary)
+		requireOverrideIsRefused(t, s)
+	}
 	migration, err := plan.Load(s.steps.planPath)
 	testsupport.RequireNoError(t, err)
 	testsupport.WaitUntil(t, waitTimeout, "the last bridge's gateway has its sessions", func() bool {
@@ -99,13 +124,13 @@ func TestRollingUpgradeWithoutALinkWaitsForTheBridges(t *testing.T) {
 	s.clusters = s.clusters[:1]
 	s.replaceProcesses(getOwnBinary(t), slices.Concat(s.sources, s.bridges[:1])...)
 	time.Sleep(upgradeRoundsDuration)
-	waitForVersion(t, version.Version3, s.clusters...)
+	waitForVersion(t, release.version, s.clusters...)
 	s.replaceProcesses(getOwnBinary(t), s.bridges[1])
 	waitForVersion(t, version.Current, s.clusters...)
 	s.writes.checkReplicas(t, noAddedField, s.clusters...)
 }
 
-// requireOverrideIsRefused expects processes of the previous release, which would delay no lock.
+// requireOverrideIsRefused expects processes of v0.2.0, which would delay no lock.
 func requireOverrideIsRefused(t *testing.T, s *loadedSite) {
 	source := s.clusters[0]
 	command := exec.CommandContext(t.Context(), getOwnBinary(t), "recover", "--primary", string(source.Name), "--plan",

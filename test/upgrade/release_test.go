@@ -129,7 +129,12 @@ func openMigration(t *testing.T, release string) (site, string) {
 			routes = routes.Bump(actual.Position.Revision)
 		}
 		requireEqual(t, "the routes", routes, actual.Control.Routes)
-		requireEqual(t, "the digest", expected.Digest, actual.Digest)
+		digest := actual.Digest
+		if actual.Control.Restart.HasDigest {
+			// From feature version 4 on that bump restarts the TTLs, which are part of the digest.
+			digest = actual.Control.Restart.Digest
+		}
+		requireEqual(t, "the digest", expected.Digest, digest)
 	}
 	// After a restart of every process the orchestrator detaches the source, and then reattaches it.
 	s.startOrchestrator(t)
@@ -178,6 +183,31 @@ func TestReleasedMigrationRetires(t *testing.T) {
 		s.target.checkExchanges(t, fixture)
 		s.target.requireKey(t, "added")
 	})
+}
+
+func TestReleasedBackupIsRestoredWhole(t *testing.T) {
+	t.Parallel()
+	const host = "127.77.8.1"
+	reserveHost(t, host)
+	fixture := extractFixture(t, fourthRelease, "migration")
+	// The fixture's last range is of all keys, at the revision of the backup.
+	var expected exchange
+	for line := range strings.Lines(string(readFile(t, filepath.Join(fixture, "exchanges.jsonl")))) {
+		var recorded exchange
+		testsupport.RequireNoError(t, json.Unmarshal([]byte(line), &recorded))
+		if recorded.Request.Op.Range != nil {
+			expected = recorded
+		}
+	}
+	restored := node{codec.V2, "target", t.TempDir(), host, 7020}
+	restored.start(t)
+	restored.waitForStatus(t, "is empty", func(*replication.Status) bool { return true })
+	runCommand(t, "import", filepath.Join(fixture, "backup.db"), "--endpoints", restored.getAddress(), "--protocol", "v2")
+	connection := restored.openSession(t)
+	defer connection.Close()
+	response, err := connection.Do(t.Context(), expected.Request)
+	testsupport.RequireNoError(t, err)
+	requireEqual(t, "the keys", expected.Response.Result.Range, response.Result.Range)
 }
 
 func TestReleasedDevTopologyRestarts(t *testing.T) {

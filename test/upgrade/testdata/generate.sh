@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Writes RELEASE.tar.gz: one sample of each format that a release stores. It takes about a minute.
 # Usage: generate.sh RELEASE SOURCE_DIRECTORY, which holds the source of that release.
+# From v0.3.0 on it needs etcd, etcdctl and etcdutl on PATH.
 set -euo pipefail
 release=$1
 testdata=$(cd "$(dirname "$0")" && pwd)
@@ -18,6 +19,9 @@ trap 'stop_processes; rm -rf "$work"' EXIT
 
 cp -r "$2" "$work/source"
 cp -r "$testdata/recorder" "$work/source/cmd/"
+if [[ -d $work/source/internal/base/codec ]]; then
+  sed -i 's|internal/codec|internal/base/codec|' "$work/source/cmd/recorder/main.go"
+fi
 (cd "$work/source" && go build -buildvcs=false -o "$work/bin/" ./cmd/cutover ./cmd/recorder)
 PATH=$work/bin:$PATH
 mkdir "$work/output"
@@ -87,7 +91,56 @@ record_rounds primary-checkpoint-v2 v2 7110 3 read
 record_rounds migration v2 7020 4 read
 recorder v2 $host:7020 status >migration/status.json
 cutover audit --plan migration/plan.yaml --json >migration/audit.json
+if [[ $release > v0.2.0 ]]; then cutover backup migration/backup.db --plan migration/plan.yaml; fi
 stop_processes
+
+# start_etcd NAME PORT
+start_etcd() {
+  etcd --name "$1" --data-dir "etcd-migration/$1.etcd" --initial-cluster "$1=http://$host:$(($2 + 1))" \
+    --{listen,advertise}-client-urls="http://$host:$2" \
+    --{listen,initial-advertise}-peer-urls="http://$host:$(($2 + 1))" 2>>"$work/log" &
+  process_ids+=($!)
+}
+
+put_with_lease() {
+  etcdctl --endpoints $host:7330 put "$1" value --lease "$(etcdctl --endpoints $host:7330 lease grant 3600 | cut -d' ' -f2)"
+}
+
+# A migration of unmodified etcd in sync mode, with a lease from before the seed and one from after the promote.
+if [[ $release > v0.2.0 ]]; then
+  mkdir etcd-migration
+  cat >etcd-migration/plan.yaml <<EOF
+orchestrators: [$host:7300]
+sites:
+  - name: site-1
+    source: {name: source, version: etcd, endpoints: [$host:7310], peers: [$host:7311]}
+    target: {name: target, version: etcd, endpoints: [$host:7320], peers: [$host:7321]}
+    bridges: [{name: bridge-1}, {name: bridge-2}]
+    gateways: [{name: gateway-1, address: $host:7330}, {name: gateway-2, address: $host:7331}]
+bake_time: 100ms
+gates: {max_lag: 2s}
+EOF
+  start_etcd source-1 7310
+  for name in {bridge,gateway}-{1,2}; do
+    cutover serve "${name%-*}" --plan etcd-migration/plan.yaml --name "$name" 2>>"$work/log" &
+    process_ids+=($!)
+  done
+  cutover serve orchestrator --name o1 --listen $host:7300 --peers o1=$host:7301 --data-dir etcd-migration/orchestrator 2>>"$work/log" &
+  process_ids+=($!)
+  sleep 3
+  put_with_lease /before
+  cutover seed --plan etcd-migration/plan.yaml &
+  seed_id=$!
+  sleep 3
+  cutover snapshot "$work/seed.db" --plan etcd-migration/plan.yaml | grep -o 'etcdutl snapshot restore.*' >"$work/restore"
+  (cd etcd-migration && bash "$work/restore")
+  start_etcd target-1 7320
+  wait $seed_id
+  cutover promote --plan etcd-migration/plan.yaml
+  put_with_lease /after
+  etcdctl --endpoints $host:7330 get --prefix / --write-out json >etcd-migration/keys.json
+  stop_processes
+fi
 
 cutover dev up --dir dev
 cutover kv put /color blue --plan dev/plan.yaml
@@ -125,4 +178,4 @@ cutover bench --scenario "$work/scenario.yaml" --dir "$work/run" --report bench/
 mv "$work/run/history" bench/
 cutover check bench/history --json >bench/result.json
 
-tar --create --gzip --sort=name --owner=0 --group=0 --numeric-owner --file "$testdata/$release.tar.gz" .
+tar --create --gzip --sparse --sort=name --owner=0 --group=0 --numeric-owner --file "$testdata/$release.tar.gz" .
