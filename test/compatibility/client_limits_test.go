@@ -4,12 +4,16 @@ package compatibility
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
 
 	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -55,6 +59,9 @@ func (c limitCase) connectClientv3(config clientv3.Config) *clientv3.Client {
 	return etcd
 }
 
+// earlyResumeCase needs its put to be the store's last write.
+const earlyResumeCase = "clientv3 resumes a new watch one revision early"
+
 var limitCases = map[string]func(limitCase){
 	"npm repeats a write after a lost connection": func(c limitCase) {
 		node := c.startNpm("put")
@@ -87,7 +94,7 @@ var limitCases = map[string]func(limitCase){
 		go func() { _, _ = etcd.Put(c.t.Context(), c.key, "") }()
 		c.waitForVersion(2)
 	},
-	"clientv3 resumes a new watch one revision early": func(c limitCase) {
+	earlyResumeCase: func(c limitCase) {
 		etcd := c.connectClientv3(clientv3.Config{})
 		c.putKey(c.key, "before")
 		watch := etcd.Watch(c.t.Context(), c.key)
@@ -120,6 +127,14 @@ var limitCases = map[string]func(limitCase){
 				c.t.Fatal("a read failed before the fault")
 			}
 		}
+		// A connection that is still in its handshake would never get a read.
+		testsupport.WaitUntil(c.t, waitTimeout, "a read passes through the proxy", func() bool {
+			var server peer.Peer
+			_, err := pb.NewKVClient(etcd.ActiveConnection()).Range(c.t.Context(),
+				&pb.RangeRequest{Key: []byte(c.key)}, grpc.Peer(&server))
+			testsupport.RequireNoError(c.t, err)
+			return server.Addr.String() == c.proxy.Address
+		})
 		c.proxy.DropRequests()
 		for range 2 {
 			testsupport.WaitUntil(c.t, waitTimeout, "a read times out although one endpoint serves", hasFailedRead)
@@ -133,15 +148,17 @@ func TestClientLimitsAreTheSameAsWithEtcd(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	_, etcdAddress := s.startEtcd()
-	for server, endpoint := range map[string]string{
-		"etcd": etcdAddress, "node": s.Source.Endpoints[0], "gateway": s.ListGateways()[0],
-	} {
-		// The cases run one at a time, because one needs its put to be the last.
-		for name, runCase := range limitCases {
+	endpoints := map[string]string{"etcd": etcdAddress, "node": s.Source.Endpoints[0], "gateway": s.ListGateways()[0]}
+	// A repeated write or a lease of another case can take a revision after that case has ended.
+	others := slices.DeleteFunc(slices.Collect(maps.Keys(limitCases)), func(name string) bool {
+		return name == earlyResumeCase
+	})
+	for _, name := range append([]string{earlyResumeCase}, others...) {
+		for server, endpoint := range endpoints {
 			t.Run(server+"/"+name, func(t *testing.T) {
 				direct := newEtcdClient(t, clientv3.Config{Endpoints: []string{endpoint}})
 				proxy := testsite.StartProxy(t, testsite.ProxyConfig{Backends: []string{endpoint}})
-				runCase(limitCase{t: t, key: t.Name(), proxy: proxy, direct: direct})
+				limitCases[name](limitCase{t: t, key: t.Name(), proxy: proxy, direct: direct})
 			})
 		}
 	}

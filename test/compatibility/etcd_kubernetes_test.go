@@ -73,12 +73,17 @@ func stopMember(s *etcdSite, server *apiServer, side, index int) {
 	testsupport.RequireNoError(s.t, err)
 	waitUntil(s.t, func(ctx context.Context) error {
 		next, err := server.getNextPeriodicWrite(ctx)
-		if err == nil && time.Until(next) < compactionInterval/2 {
-			err = fmt.Errorf("the server's next periodic write is due at %v", next)
+		if err != nil {
+			return err
 		}
-		return err
+		// The calls in progress may take any part of the remaining time.
+		server.callMutex.Lock()
+		if time.Until(next) < compactionInterval/2 {
+			server.callMutex.Unlock()
+			return fmt.Errorf("the server's next periodic write is due at %v", next)
+		}
+		return nil
 	})
-	server.callMutex.Lock()
 	defer server.callMutex.Unlock()
 	if isLeader {
 		_, err = client.MoveLeader(s.t.Context(), other.Header.MemberId)

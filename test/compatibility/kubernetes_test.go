@@ -183,6 +183,10 @@ func (s *apiServer) sendRequest(ctx context.Context, method, path string, body *
 func (s *apiServer) call(ctx context.Context, method, path string, body, result *configMap) error {
 	s.callMutex.RLock()
 	defer s.callMutex.RUnlock()
+	return s.callLocked(ctx, method, path, body, result)
+}
+
+func (s *apiServer) callLocked(ctx context.Context, method, path string, body, result *configMap) error {
 	response, err := s.sendRequest(ctx, method, path, body)
 	if err != nil {
 		return err
@@ -196,8 +200,11 @@ func (s *apiServer) call(ctx context.Context, method, path string, body, result 
 
 // callWithinLimit also fails if the call takes over maxRequestWait, apart from stalls of the machine.
 func (s *apiServer) callWithinLimit(ctx context.Context, method, path string, body, result *configMap) error {
+	// The test's own hold on its calls is no wait of the product.
+	s.callMutex.RLock()
+	defer s.callMutex.RUnlock()
 	start := time.Now()
-	if err := s.call(ctx, method, path, body, result); err != nil {
+	if err := s.callLocked(ctx, method, path, body, result); err != nil {
 		return err
 	}
 	end := time.Now()

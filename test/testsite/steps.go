@@ -23,11 +23,13 @@ func RunStep(tb testing.TB, client *orchestrator.Client, siteName, text string) 
 	action, group, _ := strings.Cut(text, " ")
 	refusalCount := 0
 	return testbed.WaitUntil(ctx, retryTimeout, func(ctx context.Context) error {
-		_, err := client.RunStep(ctx, siteName, core.Step{Action: core.Action(action), Group: group}, nil)
+		var last core.Progress
+		_, err := client.RunStep(ctx, siteName, core.Step{Action: core.Action(action), Group: group},
+			func(progress core.Progress) { last = progress })
 		if err != nil {
 			refusalCount++
 			if refusalCount <= maxLoggedRefusalCount {
-				tb.Log(err)
+				tb.Logf("%v; the last progress was %+v", err, last)
 			}
 		}
 		return err
