@@ -100,6 +100,55 @@ func TestCancelledLockLeavesTheQueue(t *testing.T) {
 	f.waitForContenders(1)
 }
 
+func TestWaiterWhoseKeyIsDeletedFails(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.lock(f.ctx, f.grant(60))
+	testsupport.RequireNoError(t, err)
+	lease, result := f.grant(60), make(chan error, 1)
+	go func() {
+		_, err := f.lock(f.ctx, lease)
+		result <- err
+	}()
+	f.waitForContenders(2)
+	_, err = f.Delete(f.ctx, "name/", clientv3.WithPrefix())
+	testsupport.RequireNoError(t, err)
+	requireEqual(t, "error", status.Convert(<-result).Message(), concurrency.ErrSessionExpired.Error())
+	f.waitForContenders(0)
+}
+
+// lostEnqueueReply applies the transaction with which the second contender enters the queue, and withholds its reply.
+type lostEnqueueReply struct {
+	kv.Service
+	enqueueCount *atomic.Int64
+	// getError returns what the caller gets instead.
+	getError func(ctx context.Context) error
+}
+
+func (s lostEnqueueReply) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	response, err := s.Service.Do(ctx, request)
+	if txn := request.Op.Txn; txn != nil && len(txn.Then) == 3 && s.enqueueCount.Add(1) == 2 {
+		return nil, s.getError(ctx)
+	}
+	return response, err
+}
+
+func TestLockWithAnUnknownOutcomeLeavesTheQueue(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	service := lostEnqueueReply{startNode(t), new(atomic.Int64), func(callContext context.Context) error {
+		cancel()
+		<-callContext.Done()
+		return callContext.Err()
+	}}
+	f := serveService(t, service, newMember())
+	_, err := f.lock(f.ctx, f.grant(600))
+	testsupport.RequireNoError(t, err)
+	_, err = f.lock(ctx, f.grant(600))
+	requireEqual(t, "status code", status.Code(err), codes.Canceled)
+	f.waitForContenders(1)
+}
+
 // delayedCleanup holds the transaction with which a cancelled call leaves its queue.
 type delayedCleanup struct {
 	kv.Service

@@ -12,13 +12,16 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 )
 
@@ -107,12 +110,9 @@ func acquire(ctx context.Context, name []byte, lease int64, value []byte,
 	}
 	c = &contender{queue: newQueue(name), lease: lease}
 	c.key = fmt.Appendf(nil, "%s%x", c.start, lease)
-	// A key that has been deleted is created again, which fails if its lease has ended.
-	for header == nil && err == nil {
-		storedValue, header, err = c.enqueue(ctx, value)
-		if header == nil && err == nil {
-			header, err = c.waitForPredecessors(ctx)
-		}
+	storedValue, header, err = c.enqueue(ctx, value)
+	if header == nil && err == nil {
+		header, err = c.waitForPredecessors(ctx)
 	}
 	if err != nil {
 		c.leaveQueue(ctx)
@@ -122,7 +122,14 @@ func acquire(ctx context.Context, name []byte, lease int64, value []byte,
 
 // enqueue creates the key unless it exists. It returns a header if the key is the holder.
 func (c *contender) enqueue(ctx context.Context, value []byte) (storedValue []byte, _ *pb.ResponseHeader, _ error) {
-	c.createRevision = 0
+	// The outcome must be known even if the call ends first, or the key could enter the queue after leaveQueue.
+	callContext := ctx
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(callContext, func() {
+		wakeup.Sleep(ctx, leaveTimeout)
+		cancel()
+	})()
 	readOwn, readHolder := newRangeOp(&pb.RangeRequest{Key: c.key}), newRangeOp(c.selectHolder())
 	request := c.newTxn(c.newPutOp(value), readOwn, readHolder)
 	request.Failure = request.Success[1:]
@@ -139,15 +146,18 @@ func (c *contender) enqueue(ctx context.Context, value []byte) (storedValue []by
 	return own.Value, response.Header, nil
 }
 
-// waitForPredecessors returns nil, nil if the contender's key is deleted first.
+// waitForPredecessors fails if the contender's key is deleted first.
 // One transaction shows both that the key exists and that none is older, so a missed event could only delay the answer.
 func (c *contender) waitForPredecessors(ctx context.Context) (*pb.ResponseHeader, error) {
 	predecessor := c.selectHolder()
 	predecessor.SortOrder, predecessor.MaxCreateRevision = pb.RangeRequest_DESCEND, c.createRevision-1
 	for {
 		response, err := keys.Txn(ctx, c.newTxn(newRangeOp(predecessor)))
-		if err != nil || !response.Succeeded {
+		if err != nil {
 			return nil, err
+		}
+		if !response.Succeeded {
+			return nil, c.explainDeletion(ctx)
 		}
 		older := response.Responses[0].GetResponseRange().Kvs
 		if len(older) == 0 {
@@ -163,14 +173,31 @@ func (c *contender) waitForPredecessors(ctx context.Context) (*pb.ResponseHeader
 	}
 }
 
+// explainDeletion returns the error of a call whose key has been deleted.
+func (c *contender) explainDeletion(ctx context.Context) error {
+	lease, err := leases.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: c.lease})
+	switch {
+	case err != nil:
+		return err
+	case lease.GrantedTTL == 0:
+		return rpctypes.ErrGRPCLeaseNotFound
+	}
+	return concurrency.ErrSessionExpired
+}
+
 // leaveQueue deletes the key of a failed call, unless it has become the holder: the client may have repeated the call
 // on another server, and been told that it holds the lock.
 func (c *contender) leaveQueue(ctx context.Context) {
-	if c.createRevision == 0 {
-		return
-	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 	defer cancel()
+	if c.createRevision == 0 {
+		// The outcome of enqueue may be unknown.
+		own, err := keys.Range(ctx, &pb.RangeRequest{Key: c.key, KeysOnly: true})
+		if err != nil || len(own.Kvs) == 0 {
+			return
+		}
+		c.createRevision = own.Kvs[0].CreateRevision
+	}
 	unlessHolder := &pb.TxnRequest{
 		Compare: []*pb.Compare{compareCreateRevision(c.start, c.end, pb.Compare_GREATER, c.createRevision-1)},
 		Failure: []*pb.RequestOp{c.newDeleteOp()},
