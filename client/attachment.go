@@ -171,6 +171,9 @@ func (c *Client) applyUpdate(s *session, update *kv.Update, ready []*Watch) ([]*
 	for _, id := range update.CaughtUp {
 		if a := s.attachments[id]; a != nil {
 			a.clearLagging()
+			if c.config.IsPool && !a.watch.caughtUp {
+				ready = append(ready, a.watch) // A gateway passes this on.
+			}
 			a.caughtUp, a.watch.accepted, a.watch.caughtUp = true, true, true
 			a.watch.changed.broadcast()
 		}

@@ -18,6 +18,13 @@ import (
 //
 // The lock order is feed.mutex, session.mutex, and then topicTable.mutex or the library's.
 
+// cancelledContext turns a wait into a check.
+var cancelledContext = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
 // topicKey holds all that determines the events of a watch, apart from its start revision.
 type topicKey struct {
 	key, end                            string
@@ -82,6 +89,8 @@ type feed struct {
 	mutex sync.Mutex
 	// subscriptions keeps those that have ended until the next delivery.
 	subscriptions []*subscription
+	// isCaughtUp is true once the first subscriber has been told so. Only then may it move to another feed.
+	isCaughtUp bool
 }
 
 // subscription connects a watch to a feed.
@@ -149,12 +158,34 @@ func (f *feed) getCursor() kv.Revision {
 func (f *feed) deliverAll() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	// The events that precede this answer are in the buffer by now.
+	hasCaughtUp := !f.isCaughtUp && f.source.WaitCaughtUp(cancelledContext) == nil
 	for hasMore := true; hasMore && len(f.subscriptions) > 0; {
 		f.isDelivering.Store(true)
 		hasMore = f.deliverBatch()
 		f.isDelivering.Store(false)
 	}
-	f.mergeIntoLeader()
+	if hasCaughtUp {
+		f.isCaughtUp = true
+		f.notifySubscribers((*session).reportCaughtUp)
+	}
+	if f.isCaughtUp {
+		f.mergeIntoLeader()
+	}
+}
+
+// notifySubscribers calls notify with the session's mutex for each subscription, and drops those that have ended.
+func (f *feed) notifySubscribers(notify func(*session, *sessionWatch)) {
+	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(subscriber *subscription) (hasEnded bool) {
+		s := subscriber.session
+		defer s.wakeReceiver()
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if subscriber.feed != nil {
+			notify(s, subscriber.watch)
+		}
+		return subscriber.feed == nil
+	})
 }
 
 // deliverBatch passes on the events or the end of source, and reports whether there was either.
@@ -174,19 +205,12 @@ func (f *feed) deliverBatch() bool {
 	if size > 0 && size < maxClonedBytes {
 		batch.Events = cloneEvents(batch.Events, size)
 	}
-	f.subscriptions = slices.DeleteFunc(f.subscriptions, func(subscriber *subscription) (hasEnded bool) {
-		s := subscriber.session
-		defer s.wakeReceiver()
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		switch {
-		case subscriber.feed == nil:
-		case size > 0:
-			s.queueEvents(subscriber.watch, batch, size)
-		default:
-			s.handleFeedError(subscriber.watch, f.source.GetCursor(), err)
+	f.notifySubscribers(func(s *session, w *sessionWatch) {
+		if size > 0 {
+			s.queueEvents(w, batch, size)
+		} else {
+			s.handleFeedError(w, f.source.GetCursor(), err)
 		}
-		return subscriber.feed == nil
 	})
 	return true
 }

@@ -29,7 +29,7 @@ var errSessionClosed = kv.NewError(kv.CodeUnavailable, "the session is closed")
 // session implements kv.Session with a feed for each watch. It suspends a watch
 // whose events have no room, so a slow session delays no other on the same library client.
 //
-// It lists each watch in CaughtUp at once, and Progress is the lowest cursor of them all.
+// Progress is the lowest cursor of all its watches, including those that have not caught up.
 type session struct {
 	service *Service
 	hello   kv.Hello

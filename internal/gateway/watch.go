@@ -28,8 +28,10 @@ type sessionWatch struct {
 	cursor kv.Revision
 	// droppedBytes is the size of the events that had no room, until they arrive.
 	droppedBytes int
-	list         *list.List
-	element      *list.Element
+	// isCaughtUp is true once the watch has been listed in CaughtUp.
+	isCaughtUp bool
+	list       *list.List
+	element    *list.Element
 }
 
 // getCursor returns 0 if the cursor may be uncertain, because a stock client could not resume after it.
@@ -87,8 +89,13 @@ func (s *session) addWatch(request kv.WatchRequest) {
 	s.watches[request.ID] = w
 	totalWeight.Add(int64(watch.GetWeight(request.Keys)))
 	s.openSource(w)
-	if w.source != nil {
-		s.pending.CaughtUp = append(s.pending.CaughtUp, request.ID)
+}
+
+// reportCaughtUp follows the events that w's feed had when it caught up.
+func (s *session) reportCaughtUp(w *sessionWatch) {
+	if !w.isCaughtUp {
+		w.isCaughtUp = true
+		s.pending.CaughtUp = append(s.pending.CaughtUp, w.request.ID)
 	}
 }
 

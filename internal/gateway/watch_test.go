@@ -85,3 +85,28 @@ func TestWatchLimitAppliesToEachClient(t *testing.T) {
 		}
 	}
 }
+
+func TestWatchCatchesUpAfterItsEvents(t *testing.T) {
+	t.Parallel()
+	// The events exceed one update.
+	const putCount, valueBytes = 40, 256 << 10
+	s := startSite(t)
+	service, sessions := s.openSessions()
+	for range putCount {
+		s.putValue(service, "backlog", make([]byte, valueBytes))
+	}
+	for key, expectedCount := range map[string]int{"backlog": putCount, "idle": 0} {
+		session := sessions[len(key)]
+		s.attachWatch(session, 1, key)
+		for eventCount, isCaughtUp := 0, false; !isCaughtUp; {
+			update, err := session.Receive(s.ctx)
+			testsupport.RequireNoError(t, err)
+			for _, batch := range update.Watches {
+				eventCount += len(batch.Events)
+			}
+			if isCaughtUp = len(update.CaughtUp) > 0; isCaughtUp && eventCount != expectedCount {
+				t.Fatalf("the watch of %q caught up after %d events, expected %d", key, eventCount, expectedCount)
+			}
+		}
+	}
+}
