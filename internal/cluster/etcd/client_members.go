@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 // See journal/etcd-gateway-timeouts.md.
@@ -60,6 +62,20 @@ type member struct {
 func (m *member) readHeader(ctx context.Context) (*pb.ResponseHeader, error) {
 	response, err := pb.NewKVClient(m).Range(ctx, &pb.RangeRequest{Key: []byte(protocol.ReservedStart)})
 	return response.GetHeader(), err
+}
+
+// admitRelease is checkRelease, except that a migration whose seed an earlier cutover has begun may finish.
+// It sends no transaction.
+func (m *member) admitRelease(ctx context.Context, version string) error {
+	releaseErr := checkRelease(version)
+	if releaseErr == nil {
+		return nil
+	}
+	response, err := pb.NewKVClient(m).Range(ctx, &pb.RangeRequest{Key: []byte(replication.EtcdEpochKey)})
+	if err != nil || response.Count > 0 {
+		return err
+	}
+	return releaseErr
 }
 
 func (m *member) isUnresponsive(now time.Time, timeout time.Duration) bool {
@@ -162,6 +178,9 @@ func (s *memberSet) runProbes(ctx context.Context, probed *member) {
 			start.Sub(statusTime) > statusInterval) {
 			status, err = pb.NewMaintenanceClient(probed).Status(probeContext, &pb.StatusRequest{})
 			statusHeader, statusTime = header, start
+			if err == nil {
+				err = probed.admitRelease(probeContext, status.Version)
+			}
 		}
 		cancel()
 		delay = probeInterval
@@ -244,6 +263,13 @@ func (s *memberSet) GetProbeErrors() (err error) {
 		}
 	}
 	return err
+}
+
+// HasOnlyOldReleases reports whether the last probe of every member has failed with ErrOldRelease.
+func (s *memberSet) HasOnlyOldReleases() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return !slices.ContainsFunc(s.members, func(m *member) bool { return !errors.Is(m.probeErr, ErrOldRelease) })
 }
 
 // recordAnswer follows a call that has succeeded.

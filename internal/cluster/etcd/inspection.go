@@ -96,12 +96,17 @@ func (i *inspection) inspectCluster(ctx context.Context, side protocol.Side) {
 		return
 	}
 	i.pass("authentication", "cluster %s does not use etcd's own authentication", name)
+	if !i.checkReleases(ctx, side) {
+		i.members[side] = nil
+		return
+	}
 	for _, check := range []struct {
 		name string
 		run  func(context.Context, protocol.Side) error
 	}{
 		{"alarms", i.checkAlarms}, {"members", i.checkMembership}, {"members", i.compareHashes},
 		{"reserved keys", i.checkReservedKeys}, {"limits", i.readLimits}, {"peers", i.checkPeers},
+		{"v2 API", i.checkV2API},
 	} {
 		findingCount := len(i.findings)
 		err := check.run(ctx, side)
@@ -113,6 +118,48 @@ func (i *inspection) inspectCluster(ctx context.Context, side protocol.Side) {
 			i.fail(check.name, "cutover preflight", "cluster %s could not be checked: %v", name, err)
 		}
 	}
+}
+
+// checkReleases reports whether every member may get the other checks' transactions.
+func (i *inspection) checkReleases(ctx context.Context, side protocol.Side) bool {
+	for _, inspected := range i.members[side] {
+		err := checkRelease(inspected.status.Version)
+		if err == nil {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		isAdmitted := side == protocol.Source && inspected.admitRelease(callContext, inspected.status.Version) == nil
+		cancel()
+		if !isAdmitted {
+			i.fail("version", "upgrade one member at a time", "%s: %v", inspected.address, err)
+			return false
+		}
+		i.warn("version", "%s: %v", inspected.address, err)
+	}
+	return true
+}
+
+// checkV2API refuses the API even without a listed key, because it hides the keys whose names start with "_".
+func (i *inspection) checkV2API(ctx context.Context, side protocol.Side) error {
+	if side != protocol.Source {
+		return nil
+	}
+	for _, inspected := range i.members[side] {
+		if getMinorVersion(inspected.status.Version) > "3.5" {
+			continue // 3.6 has removed that API.
+		}
+		switch _, err := i.httpClients[side].getPage(ctx, inspected.address, "/v2/stats/store"); {
+		case errors.Is(err, errPageNotFound):
+		case err != nil:
+			return err
+		default:
+			i.fail("v2 API", "move the keys and clients of /v2/keys to the v3 API, and restart without --enable-v2",
+				"%s serves etcd's v2 API, whose keys no snapshot, mirror or gateway carries", inspected.address)
+			return nil
+		}
+	}
+	i.pass("v2 API", "cluster %s does not serve etcd's v2 API", i.planned[side].Name)
+	return nil
 }
 
 // checkAlarms uses the statuses, because etcd's own list of alarms takes a log entry.

@@ -3,6 +3,7 @@ package etcd
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -18,6 +19,8 @@ import (
 
 // maxPageBytes bounds a member's /metrics and /debug/vars, which have about 200 KiB.
 const maxPageBytes = 16 << 20
+
+var errPageNotFound = errors.New("404 Not Found")
 
 // httpClient calls members over HTTP, with or without TLS. It uses no proxy and follows no redirect.
 type httpClient struct {
@@ -63,6 +66,9 @@ func (c httpClient) getPage(ctx context.Context, address, path string) ([]byte, 
 		return nil, err
 	}
 	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotFound {
+		return nil, fmt.Errorf("%s: %w", request.URL, errPageNotFound)
+	}
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s answered %s", request.URL, response.Status)
 	}

@@ -102,13 +102,6 @@ func (c *Client) newReader(ctx context.Context, isForClients, withPrevious bool)
 	return reader
 }
 
-// hasCompactionBug reports whether version precedes 3.4.34 or 3.5.16. An unknown one has the bug.
-func hasCompactionBug(version string) bool {
-	var minor, patch int
-	_, err := fmt.Sscanf(version, "3.%d.%d", &minor, &patch)
-	return err != nil || minor < 4 || minor == 4 && patch < 34 || minor == 5 && patch < 16
-}
-
 func (r *watchReader) Close() {
 	if r.endCall != nil {
 		r.endCall()

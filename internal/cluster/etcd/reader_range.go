@@ -52,11 +52,6 @@ func (r *watchReader) readRange(keys kv.KeyRange, after int64) error {
 	if err != nil {
 		return err
 	}
-	go wakeup.RunEvery(r.ctx, progressInterval, func() {
-		// Recv reports the error.
-		_ = stream.Send(&pb.WatchRequest{
-			RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
-	})
 	for {
 		response, err := stream.Recv()
 		if err != nil {
@@ -65,6 +60,10 @@ func (r *watchReader) readRange(keys kv.KeyRange, after int64) error {
 		revisions, err := groupEvents(response)
 		if err != nil {
 			return fmt.Errorf("watch after revision %d: %w", after, err)
+		}
+		if response.Created {
+			// etcd holds events back until it has sent this response, but lets an earlier progress response pass them.
+			go r.requestProgress(stream)
 		}
 		if startErr != nil && !response.Created {
 			// v2 has accepted the watch, so it starts at exactly the compaction revision.
@@ -81,4 +80,12 @@ func (r *watchReader) readRange(keys kv.KeyRange, after int64) error {
 			return err
 		}
 	}
+}
+
+func (r *watchReader) requestProgress(stream pb.Watch_WatchClient) {
+	wakeup.RunEvery(r.ctx, progressInterval, func() {
+		// Recv reports the error.
+		_ = stream.Send(&pb.WatchRequest{
+			RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: &pb.WatchProgressRequest{}}})
+	})
 }

@@ -5,6 +5,8 @@ package etcdgateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -71,12 +73,16 @@ func NewServer(config Config) *Server {
 }
 
 // Serve runs the gateway on listener, which it closes. When ctx ends, it lets its clients leave and returns nil.
+// It fails if the source's release is too old for any member to get a call.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	if s.config.TLS != nil {
 		negotiating := s.config.TLS.Clone()
 		negotiating.NextProtos = []string{"h2", "http/1.1"}
 		listener = tls.NewListener(listener, negotiating)
 	}
+	ctx, refuseSource := context.WithCancelCause(ctx)
+	defer refuseSource(nil)
+	sourceContext := ctx
 	ctx, stopServing := s.connections.NewServeContext(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
@@ -87,16 +93,20 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	tasks.Go(func() { s.service.history.run(ctx) })
 	tasks.Go(func() { s.checkHealth(ctx) })
-	tasks.Go(func() { s.observeClusters(ctx) })
+	tasks.Go(func() { s.observeClusters(ctx, refuseSource) })
 	tasks.Go(func() { s.connections.Run(ctx, etcdconn.Health{Service: s.service, IsServing: s.IsServing}) })
 	member := s.newMember()
-	return wireserver.Serve(ctx, codec.V1, listener, wireserver.Backend{
+	err := wireserver.Serve(ctx, codec.V1, listener, wireserver.Backend{
 		EtcdClients: s.connections, Logger: s.config.Logger,
 		RegisterGRPC: func(registrar grpc.ServiceRegistrar) {
 			etcdapi.Register(registrar, s.service, member)
 			etcd.RegisterGatewayStatus(registrar, s.GetStatus)
 		},
 	})
+	if cause := context.Cause(sourceContext); errors.Is(cause, etcd.ErrOldRelease) {
+		return fmt.Errorf("refusing the source: %w", cause)
+	}
+	return err
 }
 
 func (s *Server) checkHealth(ctx context.Context) {
@@ -112,7 +122,7 @@ func (s *Server) IsServing() bool { return int64(s.site.Clock.GetTime()) < s.ser
 
 // observeClusters logs the changes of the epoch and of each cluster's errors. It also ends the calls that wait for a
 // unresponsive cluster on which the epoch no longer depends, as after a detach or a takeover.
-func (s *Server) observeClusters(ctx context.Context) {
+func (s *Server) observeClusters(ctx context.Context, refuseSource context.CancelCauseFunc) {
 	var loggedEpoch protocol.Epoch
 	var hadErrors [2]bool
 	wakeup.RunEvery(ctx, healthInterval/4, func() {
@@ -133,6 +143,10 @@ func (s *Server) observeClusters(ctx context.Context) {
 				s.config.Logger.Warn("etcd members do not answer", "cluster", side.String(), "error", err)
 			}
 			hadErrors[side] = hasErrors
+			if epoch.Number == 0 && side == protocol.Source && errors.Is(err, etcd.ErrOldRelease) &&
+				client.HasOnlyOldReleases() {
+				refuseSource(err)
+			}
 		}
 	})
 }

@@ -103,7 +103,9 @@ func (t *tick) runSnapshotSeed() {
 			t.next.LastRecovery = fmt.Sprintf("seed %d was given up, because cluster %s could not follow it",
 				link.SeedID, t.standby.Name)
 		}
-		t.openSeed(reason)
+		if t.passesFirstInspection() {
+			t.openSeed(reason)
+		}
 	case t.checkMirror() == nil:
 		t.finishTask("cluster %s follows seed %d", t.standby.Name, link.SeedID)
 	case link.State == replication.LinkSeeding && t.findInstruction() == nil:
@@ -120,6 +122,22 @@ func (t *tick) runSnapshotSeed() {
 	default:
 		t.waitForCatchUp()
 	}
+}
+
+// passesFirstInspection keeps a seed without a preflight from beginning a migration that could never be verified.
+func (t *tick) passesFirstInspection() bool {
+	if operation := t.record.Operation; operation.Step.Action != ActionSeed || operation.TaskStarted ||
+		!t.isStandalone() || t.checkSeed() != nil {
+		return true
+	}
+	_, failed, isDone := t.inspectClusters(&t.task.inspection)
+	switch {
+	case !isDone:
+		t.reportActivity("seeding: inspecting each node")
+	case failed != nil:
+		t.blockTask(failed)
+	}
+	return isDone && failed == nil
 }
 
 func (t *tick) waitForCatchUp() {

@@ -1,0 +1,134 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+// scriptedMember is an etcd leader at revision 2, which has put the key "a".
+type scriptedMember struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedMaintenanceServer
+	pb.UnimplementedWatchServer
+	version     string
+	hasEpochKey bool
+	// isCompacted means that it has compacted revision 2.
+	isCompacted bool
+}
+
+func newScriptedHeader() *pb.ResponseHeader { return &pb.ResponseHeader{MemberId: 1, Revision: 2} }
+
+func (m *scriptedMember) connect(t *testing.T) *Client {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testsupport.RequireNoError(t, err)
+	server := grpc.NewServer()
+	pb.RegisterKVServer(server, m)
+	pb.RegisterMaintenanceServer(server, m)
+	pb.RegisterWatchServer(server, m)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	client, err := NewClient([]string{listener.Addr().String()}, insecure.NewCredentials())
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(client.Close)
+	testsupport.WaitUntil(t, time.Minute, "a probe has a result", func() bool {
+		return client.GetStatus() != nil || client.HasOnlyOldReleases()
+	})
+	return client
+}
+
+func (m *scriptedMember) Range(_ context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	response := &pb.RangeResponse{Header: newScriptedHeader()}
+	switch {
+	case m.isCompacted && request.Revision == 1:
+		return nil, rpctypes.ErrGRPCCompacted
+	case m.hasEpochKey && string(request.Key) == replication.EtcdEpochKey:
+		response.Count = 1
+	}
+	return response, nil
+}
+
+func (m *scriptedMember) Txn(context.Context, *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return &pb.TxnResponse{Header: newScriptedHeader()}, nil
+}
+
+func (m *scriptedMember) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+	return &pb.StatusResponse{Header: newScriptedHeader(), Leader: 1, Version: m.version}, nil
+}
+
+// Watch is etcd's sendLoop after a pause: it answers a progress request that has arrived meanwhile before it
+// announces the watch, and holds the event back until then.
+func (m *scriptedMember) Watch(stream pb.Watch_WatchServer) error {
+	_, err := stream.Recv()
+	hasProgressRequest := make(chan struct{})
+	go func() {
+		if _, err := stream.Recv(); err == nil {
+			close(hasProgressRequest)
+		}
+	}()
+	select {
+	case <-hasProgressRequest:
+		err = errors.Join(err, stream.Send(&pb.WatchResponse{Header: newScriptedHeader(), WatchId: -1}))
+	case <-time.After(10 * progressInterval):
+	}
+	put := &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte("a"), ModRevision: 2}}
+	err = errors.Join(err, stream.Send(&pb.WatchResponse{Header: newScriptedHeader(), Created: true}),
+		stream.Send(&pb.WatchResponse{Header: newScriptedHeader(), Events: []*mvccpb.Event{put}}))
+	<-stream.Context().Done()
+	return err
+}
+
+func TestRangeWatchSkipsNoEventThatEtcdHoldsBack(t *testing.T) {
+	client := (&scriptedMember{version: "3.7.4"}).connect(t)
+	reader := client.OpenRangeWatch(t.Context(), kv.SingleKey("a"), 1, false)
+	defer reader.Close()
+	revisions, err := reader.Read(t.Context(), time.Minute)
+	if err != nil || len(revisions) == 0 || len(revisions[0].Events) != 1 {
+		t.Errorf("the watch began with %+v and %v, expected the put of revision 2", revisions, err)
+	}
+}
+
+func TestWatchOfTheCompactionRevisionEndsWhereEtcdMayOmitDeletes(t *testing.T) {
+	for version, mayOmitDeletes := range map[string]bool{
+		"3.4.35": true, "3.4.36": false, "3.5.17": true, "3.5.18": false, "3.6.0": false,
+	} {
+		reader := (&scriptedMember{version: version, isCompacted: true}).connect(t).OpenWatch(t.Context(), 1, false)
+		if _, err := reader.Read(t.Context(), time.Minute); errors.Is(err, rpctypes.ErrGRPCCompacted) != mayOmitDeletes {
+			t.Errorf("the watch on etcd %s returned %v, expected a compaction: %t", version, err, mayOmitDeletes)
+		}
+		reader.Close()
+	}
+}
+
+func TestOldReleaseGetsNoTransactionUnlessItsMigrationHasBegun(t *testing.T) {
+	for _, test := range []struct {
+		version         string
+		hasEpochKey     bool
+		expectedUpgrade string
+	}{
+		{"3.3.27", false, "3.4.23"}, {"3.4.22", false, "3.4.23"}, {"3.4.23", false, ""}, {"3.5.6", false, "3.5.7"},
+		{"3.5.6", true, ""}, {"3.5.7", false, ""}, {"3.6.0-rc.1", false, ""},
+	} {
+		client := (&scriptedMember{version: test.version, hasEpochKey: test.hasEpochKey}).connect(t)
+		_, err := client.Txn(t.Context(), &pb.TxnRequest{})
+		if test.expectedUpgrade == "" {
+			testsupport.RequireNoError(t, err)
+		} else if cause := client.GetProbeErrors(); !errors.Is(err, ErrNotSent) || cause == nil ||
+			!strings.Contains(cause.Error(), "install "+test.expectedUpgrade) {
+			t.Errorf("%+v: the transaction returned %v and the probe %v, expected a refusal", test, err, cause)
+		}
+	}
+}
