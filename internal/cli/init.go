@@ -37,6 +37,7 @@ func newInitCommand() *cobra.Command {
 Run it once, by hand: a script that ran it at each start would hide the loss of a cluster's disks.
 
 With a plan it is refused while the plan pins a keyspace, the target holds one or the orchestrator knows one.
+It then gives the plan to the orchestrator, which verifies each restart of the source until a cancel.
 --endpoints is for a cluster that has no migration yet, and checks only that cluster.
 On a cluster that already holds a keyspace it changes nothing.`,
 		Example: "  cutover init --plan plan.yaml\n  cutover init --endpoints 127.0.0.1:2379 --protocol v1",
@@ -100,8 +101,17 @@ func (o *initOptions) runInit(command *cobra.Command) error {
 	case err != nil:
 		return fmt.Errorf("init of site %s refused: %w", site.Name, err)
 	}
-	return o.initializeCluster(command, cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints},
-		dial)
+	source := cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}
+	if err := o.initializeCluster(command, source, dial); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), o.timeout)
+	defer cancel()
+	if err := registerSite(ctx, migration, site, dial); err != nil {
+		printLine(command.ErrOrStderr(), "the orchestrator does not verify the restarts of cluster %s yet: %s; "+
+			"next: cutover resume, once the orchestrator and the target run", site.Source.Name, err.Error())
+	}
+	return nil
 }
 
 // waitForInitDecision repeats core.CheckInit while an answer is missing, for at most o.timeout.

@@ -121,11 +121,11 @@ func (d *siteDriver) isCurrent(ctx context.Context, command *replication.Command
 }
 
 // needsCurrentRecord reports whether a cluster cannot tell that command follows from a superseded record. A deposed
-// leader that wakes from a pause could restart a move that was rolled back, resume a restored former primary, or fence
-// the present one.
+// leader that wakes from a pause could restart a move that was rolled back, resume a restored former primary, fence
+// the present one, or end its registration.
 func needsCurrentRecord(command *replication.Command) bool {
 	return command != nil && (command.Route != nil || command.Resume != 0 || command.Fence != nil ||
-		command.Discard != nil)
+		command.Discard != nil || command.Registration != nil)
 }
 
 func (d *siteDriver) sendCommand(ctx context.Context, command core.Command, version uint64) core.Result {

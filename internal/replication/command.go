@@ -30,6 +30,8 @@ type Command struct {
 	Compare *CompareCommand `field:"11"`
 	// Topology replaces Control.Topology if its version is higher. It has no effect below feature version 4.
 	Topology *Topology `field:"40"`
+	// Registration has no effect below feature version 5.
+	Registration *Registration `field:"21"`
 	// Declaration goes to each node that has Status.MissingMembers. It is not logged.
 	Declaration *Declaration `field:"33"`
 	// Members may go to any node. It is not logged as a command.
@@ -58,6 +60,12 @@ type FenceCommand struct {
 	Keyspace      kv.KeyspaceID `field:"3"`
 	// LaterEpoch becomes Control.LaterEpoch if it follows Configuration, also on a cluster that is already fenced.
 	LaterEpoch Epoch `field:"4"`
+}
+
+// Registration makes a standalone primary wait for the orchestrator after each restart of its quorum in Epoch.
+// The epoch 0 ends that.
+type Registration struct {
+	Epoch Epoch `field:"1"`
 }
 
 // Declaration is an operator's statement that the disks of the nodes Members are lost.

@@ -106,6 +106,8 @@ type Control struct {
 	// LaterEpoch, unless 0, is an epoch after Configuration that the party which fenced the cluster has seen, such as
 	// its retire.
 	LaterEpoch Epoch `field:"15" json:"later_epoch,omitempty"`
+	// RegisteredEpoch is Registration.Epoch of the latest Registration. It has no effect in any other epoch.
+	RegisteredEpoch Epoch `field:"21" json:"registered_epoch,omitempty"`
 	// LastStep is the latest that a command has carried.
 	LastStep StepSummary `field:"16" json:"last_step,omitzero"`
 	// Comparison is the result of the latest CompareCommand.
@@ -179,13 +181,18 @@ func (c *Control) IsPrimary(self kv.ClusterName) bool {
 	return c.ClaimsAuthority(self) && !c.IsUnverified()
 }
 
-// StandaloneResumeDelay is how long a restarted standalone primary stays unverified. Its disks may predate
-// a migration, and in that time an orchestrator that knows better can fence it.
+// IsRegistered reports whether an orchestrator may begin a migration from the cluster's present epoch.
+func (c *Control) IsRegistered() bool {
+	return c.RegisteredEpoch != 0 && c.RegisteredEpoch == c.Configuration.Epoch
+}
+
+// StandaloneResumeDelay is how long a restarted standalone primary stays unverified, unless it is registered. Its
+// disks may predate a migration, and in that time a party that knows better can fence it.
 const StandaloneResumeDelay = time.Second
 
 // CanResumeAlone reports whether the cluster named self is unverified and knows of no party that could verify it.
 func (c *Control) CanResumeAlone(self kv.ClusterName) bool {
-	return c.IsUnverified() && c.ClaimsAuthority(self) && c.Configuration.Mode == ModeStandalone
+	return c.IsUnverified() && c.ClaimsAuthority(self) && c.Configuration.Mode == ModeStandalone && !c.IsRegistered()
 }
 
 // NewFence returns the command that fences the cluster while it is still in this state.

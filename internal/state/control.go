@@ -50,6 +50,8 @@ func (m *Machine) applyControl(logged *Command) *kv.Error {
 		if command.Topology.Version > m.control.Topology.Version {
 			m.control.Topology = *command.Topology
 		}
+	case command.Registration != nil && m.control.GetFeatureVersion() >= version.Version5:
+		m.control.RegisteredEpoch = command.Registration.Epoch
 	case command.Generation == 0:
 		return kv.NewError(kv.CodeInvalidRequest, "replication command has no known field set")
 	}

@@ -103,7 +103,10 @@ func (t *tick) runCloseLink() {
 		return
 	}
 	if t.isStandalone() {
-		if !t.waitForCleanup() {
+		if _, isDue := t.getDueRegistration(); isDue {
+			t.reportActivity("waiting for cluster %s to stop depending on the orchestrator for its restarts%s",
+				t.source.Name, t.registrationSender.describeError())
+		} else if !t.waitForCleanup() {
 			t.finishTask("the migration is cancelled, and cluster %s is standalone", t.source.Name)
 		}
 		return

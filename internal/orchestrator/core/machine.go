@@ -82,7 +82,7 @@ type Machine struct {
 	lastCommandID CommandID
 	proposal      proposal
 
-	transitionSender, linkSender, routeSender, preparationSender sender
+	transitionSender, linkSender, routeSender, preparationSender, registrationSender sender
 	// restartSenders, diskProbeSenders and probes are indexed by Role.
 	restartSenders, diskProbeSenders [2]sender
 	probes                           [2]probe
@@ -159,6 +159,7 @@ func (m *Machine) Tick(input Input) Output {
 		t.advanceWatermark()
 		t.fenceOutdatedClusters()
 		t.sendLastStep()
+		t.sendRegistration()
 		t.sendTopology()
 		stages = []func(){
 			t.reconcileLogWithClusters, t.reconcileLateStep, t.confirmTransition, t.reconcileClusters, t.compareDisks,
@@ -199,7 +200,7 @@ func (m *Machine) beginTick(input Input) *tick {
 	for _, result := range input.Results {
 		for _, sender := range []*sender{
 			&m.transitionSender, &m.linkSender, &m.routeSender, &m.preparationSender, &m.restartSenders[RoleSource],
-			&m.restartSenders[RoleTarget],
+			&m.restartSenders[RoleTarget], &m.registrationSender,
 		} {
 			sender.receiveResult(result, t.now)
 		}

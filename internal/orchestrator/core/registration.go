@@ -1,0 +1,49 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/zorvanne/cutover/internal/base/version"
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+// A snapshot of a standalone source's volumes cannot show that a migration has followed it. So the source stores that
+// one may follow, and after a restart waits for the orchestrator. See journal/witnesses.md.
+
+// sendRegistration keeps the source's Control.RegisteredEpoch current.
+func (t *tick) sendRegistration() {
+	if registration, isDue := t.getDueRegistration(); isDue {
+		t.executeCommand(&t.registrationSender, uint64(registration.Epoch), repeatInterval, t.source,
+			replication.Command{Registration: &registration})
+	}
+}
+
+// getDueRegistration returns the registration that a standalone source lacks. A new one requires a target that
+// answers: no migration begins without one, and a restarted orchestrator could not verify the source.
+func (t *tick) getDueRegistration() (registration replication.Registration, isDue bool) {
+	status := t.source.latest
+	control := &status.Control
+	if t.needsReconciliation() || !t.isStandalone() || t.primary != t.source || !t.source.isHealthy() ||
+		!t.isExpectedPrimary(t.source, status) || control.GetFeatureVersion() < version.Version5 {
+		return registration, false
+	}
+	if t.durable.isCancelled() {
+		return registration, control.IsRegistered()
+	}
+	registration.Epoch = control.Configuration.Epoch
+	return registration, !control.IsRegistered() && t.target.isHealthy()
+}
+
+// isCancelled reports whether the latest step that was not refused is a cancel, after which the orchestrator may be
+// stopped.
+func (s SiteState) isCancelled() bool {
+	if running := s.Record.Operation; running != nil {
+		return running.Step.Action == ActionCancel
+	}
+	for _, finished := range slices.Backward(s.History) {
+		if finished.Outcome != OutcomeRefused {
+			return finished.Step.Action == ActionCancel
+		}
+	}
+	return false
+}
