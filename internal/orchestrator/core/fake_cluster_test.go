@@ -97,6 +97,8 @@ func (c *fakeCluster) executeCommand(command *replication.Command) error {
 		if command.Topology.Version > c.control.Topology.Version {
 			c.control.Topology = *command.Topology
 		}
+	case command.Registration != nil:
+		c.control.RegisteredEpoch = command.Registration.Epoch
 	case command.Resume != 0:
 		c.control.Restart = replication.Restart{}
 	case command.Compare != nil:

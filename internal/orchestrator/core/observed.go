@@ -75,7 +75,11 @@ func (f *observedSite) getKeyspace() kv.KeyspaceID {
 		}
 		keyspace = cmp.Or(f.record.Keyspace, keyspace)
 	}
-	if link := f.target.getLink(); keyspace == 0 && (link.GetMember(f.source.Name).Name != "" || !f.site.HasSource()) {
+	// A restore drops the link's members. Only an override makes a fenced cluster serve.
+	isFencedRestore := f.target.getPhase() == replication.PhaseFenced &&
+		f.target.latest.Control.Restore != replication.RestoreRecord{}
+	if link := f.target.getLink(); keyspace == 0 &&
+		(link.GetMember(f.source.Name).Name != "" || !f.site.HasSource() || isFencedRestore) {
 		return link.Keyspace
 	}
 	return keyspace
