@@ -85,18 +85,25 @@ func checkHash(file io.ReaderAt, byteCount, pageBytes int64) error {
 		return newInvalidError("it does not end with a SHA-256: it is truncated, or is a member's db file, " +
 			"which can lack writes that are only in the member's log; use `etcdctl snapshot save`")
 	}
-	hash, stored := sha256.New(), make([]byte, sha256.Size)
-	if _, err := io.CopyBuffer(hash, io.NewSectionReader(file, 0, byteCount-sha256.Size),
-		make([]byte, 256<<10)); err != nil {
+	actual, err := computeHash(file, byteCount)
+	if err != nil {
 		return err
 	}
+	stored := make([]byte, sha256.Size)
 	if _, err := io.ReadFull(io.NewSectionReader(file, byteCount-sha256.Size, sha256.Size), stored); err != nil {
 		return err
 	}
-	if actual := hash.Sum(nil); !bytes.Equal(actual, stored) {
+	if !bytes.Equal(actual, stored) {
 		return newInvalidError("its SHA-256 is %x, but its trailer states %x", actual, stored)
 	}
 	return nil
+}
+
+// computeHash returns the SHA-256 of file without its trailer.
+func computeHash(file io.ReaderAt, byteCount int64) ([]byte, error) {
+	hash := sha256.New()
+	_, err := io.CopyBuffer(hash, io.NewSectionReader(file, 0, byteCount-sha256.Size), make([]byte, 256<<10))
+	return hash.Sum(nil), err
 }
 
 func checkAuthSetting(setting element) error {

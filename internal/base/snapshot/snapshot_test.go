@@ -3,6 +3,7 @@ package snapshot
 import (
 	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -18,6 +19,7 @@ import (
 	"go.etcd.io/bbolt"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/zorvanne/cutover/kv"
@@ -218,6 +220,43 @@ func TestAlarmsAndUnfinishedCompactionAreRead(t *testing.T) {
 	if err != nil || decoded.Compaction != 8 || !slices.Equal(decoded.Alarms, []string{"CORRUPT"}) {
 		t.Fatalf("read %+v with error %v, expected compaction 8 and the alarm CORRUPT", decoded.Reader, err)
 	}
+}
+
+func TestCheckpointsAreCleared(t *testing.T) {
+	// One lease is in an inline bucket, and the others take several pages.
+	for _, leaseCount := range []int64{1, 1000} {
+		data := updateWithBbolt(t, readFixture(t, "3.6"), func(transaction *bbolt.Tx) (err error) {
+			for id := range leaseCount {
+				value := appendLease(nil, Lease{ID: kv.LeaseID(1 + id), TTLSeconds: 1 << 20})
+				err = errors.Join(err, transaction.Bucket([]byte(leaseBucket)).Put(
+					binary.BigEndian.AppendUint64(nil, uint64(1+id)),
+					appendIntegerField(value, remainingTTLField, 25+id*100)))
+			}
+			return err
+		})
+		before, err := decodeFile(data)
+		testsupport.RequireNoError(t, err)
+		testsupport.RequireNoError(t, before.ClearCheckpoints(sliceWriter(data), int64(len(data))))
+		after, err := decodeFile(data)
+		if err != nil || !reflect.DeepEqual(after.leases, before.leases) {
+			t.Fatalf("read the leases %v with error %v, expected %v", after.leases, err, before.leases)
+		}
+		updateWithBbolt(t, data, func(transaction *bbolt.Tx) error {
+			return transaction.Bucket([]byte(leaseBucket)).ForEach(func(key, value []byte) error {
+				return visitFields(value, func(number protowire.Number, seconds int64, _ []byte) {
+					if number == remainingTTLField && seconds != 0 {
+						t.Errorf("lease %x has a checkpoint of %d s, expected none", key, seconds)
+					}
+				})
+			})
+		})
+	}
+}
+
+type sliceWriter []byte
+
+func (w sliceWriter) WriteAt(data []byte, offset int64) (int, error) {
+	return copy(w[offset:], data), nil
 }
 
 func TestAuthenticationIsRefused(t *testing.T) {

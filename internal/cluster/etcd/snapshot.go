@@ -196,7 +196,7 @@ func (c *Connections) SaveSnapshot(ctx context.Context, path string, options Sna
 			return 0, fmt.Errorf("copy a snapshot of the %s: %w", primary, err)
 		}
 		// The file is not synced: a restore checks its hash, and another snapshot can replace it.
-		return readSnapshotRevision(file)
+		return completeSnapshot(file)
 	})
 	if unchecked, isUnchecked := errors.AsType[*UncheckedError](err); isUnchecked {
 		err = fmt.Errorf(
@@ -210,8 +210,9 @@ func (c *Connections) SaveSnapshot(ctx context.Context, path string, options Sna
 	return saved, nil
 }
 
-// readSnapshotRevision checks the file's hash, and returns the revision at which etcd starts from it.
-func readSnapshotRevision(file *os.File) (int64, error) {
+// completeSnapshot checks the file's hash, clears its lease checkpoints, and returns the revision at which etcd starts
+// from it.
+func completeSnapshot(file *os.File) (int64, error) {
 	information, err := file.Stat()
 	if err != nil {
 		return 0, err
@@ -222,6 +223,9 @@ func readSnapshotRevision(file *os.File) (int64, error) {
 	}
 	if len(reader.Alarms) > 0 {
 		return 0, fmt.Errorf("the snapshot would carry the alarms %v to the standby; disarm them first", reader.Alarms)
+	}
+	if err := reader.ClearCheckpoints(file, information.Size()); err != nil {
+		return 0, fmt.Errorf("clear the lease checkpoints in %s: %w", file.Name(), err)
 	}
 	revision := reader.Compaction
 	err = reader.ScanEvents(func(event *kv.Event, _ snapshot.Location) error {
