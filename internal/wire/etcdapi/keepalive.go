@@ -61,7 +61,7 @@ func (s *server) serveKeepalives(stream pb.Lease_LeaseKeepAliveServer) error {
 	ticker := time.NewTicker(healthCheckInterval)
 	defer ticker.Stop()
 
-	sequencer := &kv.RenewalSequencer{Writer: kv.WriterID(rand.Uint64() | 1)}
+	sequencer := newRenewalSequencer()
 	var inFlight []*renewal
 	var leaderless conditionTimer
 	var endErr error
@@ -141,6 +141,10 @@ func receiveKeepalives(
 	}
 }
 
+func newRenewalSequencer() *kv.RenewalSequencer {
+	return &kv.RenewalSequencer{Writer: kv.WriterID(rand.Uint64() | 1)}
+}
+
 func (s *server) startRenewal(
 	ctx context.Context, group *sync.WaitGroup, sequencer *kv.RenewalSequencer, ids []kv.LeaseID,
 ) *renewal {
@@ -165,15 +169,18 @@ func (r *renewal) isOutdated() bool {
 	})
 }
 
-// sendKeepaliveResponses subtracts the delay from each TTL, because a client counts the TTL from the arrival of the
-// answer.
+// getRemainingSeconds subtracts the delay from the TTL, because a client counts that from the arrival of the answer.
+func (r *renewal) getRemainingSeconds(lease kv.Lease) int64 {
+	return min(lease.TTLSeconds, max(1, lease.TTLSeconds-r.getDelaySeconds()))
+}
+
 func (s *server) sendKeepaliveResponses(stream pb.Lease_LeaseKeepAliveServer, batch *renewal) error {
 	if batch.err != nil {
 		return convertError(batch.err)
 	}
-	header, delay := s.newHeader(batch.response.Revision), batch.getDelaySeconds()
+	header := s.newHeader(batch.response.Revision)
 	for _, lease := range batch.response.Leases {
-		ttl := min(lease.TTLSeconds, max(1, lease.TTLSeconds-delay))
+		ttl := batch.getRemainingSeconds(lease)
 		if err := stream.Send(&pb.LeaseKeepAliveResponse{Header: header, ID: int64(lease.ID), TTL: ttl}); err != nil {
 			return err
 		}

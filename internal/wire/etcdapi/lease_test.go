@@ -180,6 +180,48 @@ func TestShortestClientv3LeaseOutlastsAStallOfTwoSeconds(t *testing.T) {
 	requireEqual(t, "renewal after the stall", isRenewed, true)
 }
 
+// lateService answers each call late, after it has restarted the TTL of lease 1 unless that has expired.
+type lateService struct {
+	kv.Service
+	grantDelay, renewalDelay time.Duration
+	deadline                 time.Time
+}
+
+func (s *lateService) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	lease, delay := kv.Lease{ID: 1, TTLSeconds: 5}, s.grantDelay
+	if request.Renew != nil {
+		if delay = s.renewalDelay; time.Now().After(s.deadline) {
+			lease.TTLSeconds = 0
+		}
+	}
+	s.deadline = time.Now().Add(time.Duration(lease.TTLSeconds) * time.Second)
+	wakeup.Sleep(ctx, delay)
+	return &kv.Response{Leases: []kv.Lease{lease}}, nil
+}
+
+func TestLateGrantAnswersOnlyTheRemainingTTL(t *testing.T) {
+	for name, test := range map[string]struct {
+		service     lateService
+		expectedTTL int64
+	}{
+		"punctual":     {lateService{}, 5},
+		"late":         {lateService{grantDelay: 4 * time.Second}, 5},
+		"late renewal": {lateService{grantDelay: 4 * time.Second, renewalDelay: 2 * time.Second}, 3},
+		"expired":      {lateService{grantDelay: 6 * time.Second}, 0},
+		"outdated":     {lateService{grantDelay: 4 * time.Second, renewalDelay: 6 * time.Second}, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			connection := connectInMemory(t, &test.service).ActiveConnection()
+			granted, err := pb.NewLeaseClient(connection).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 5})
+			remaining := time.Until(test.service.deadline)
+			if granted.GetTTL() != test.expectedTTL || err == nil && remaining < time.Duration(granted.TTL)*time.Second {
+				t.Errorf("%s: the grant returned TTL %d and error %v with %v left, expected TTL %d", name,
+					granted.GetTTL(), err, remaining, test.expectedTTL)
+			}
+		})
+	}
+}
+
 func TestShortestTTLIsTheSameForEveryLibrary(t *testing.T) {
 	f := newFixture(t)
 	for _, connection := range []*grpc.ClientConn{f.ActiveConnection(), connectNpm(t, f.Endpoints()[0])} {
