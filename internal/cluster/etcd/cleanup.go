@@ -45,6 +45,19 @@ func (s Site) waitForBridge(ctx context.Context, epoch protocol.Epoch, isDone fu
 	}
 }
 
+// waitForElection waits until the primary has left the fenced term, and then renews every lease once. etcd's new leader
+// spreads the deadlines so that at most 750 fall into one second, which would extend dead holders' locks.
+func (d *Director) waitForElection(ctx context.Context, epoch protocol.Epoch) error {
+	err := d.waitForBridge(ctx, epoch, nil)
+	if err != nil || epoch.FencedTerm >= protocol.UnfencedTerm || d.renewedNumber.Load() == epoch.Number {
+		return err
+	}
+	if err = d.renewPrimary(ctx, epoch); err == nil {
+		d.renewedNumber.Store(epoch.Number)
+	}
+	return err
+}
+
 func (s Site) waitForRevocations(ctx context.Context, epoch protocol.Epoch) error {
 	return s.waitForBridge(ctx, epoch, func() (bool, error) {
 		leaseIDs, err := s.listTombstonedLeases(ctx, epoch.Primary)

@@ -29,6 +29,8 @@ type Director struct {
 	lastDrain atomic.Pointer[drain]
 	// generationWait outlasts the calls of AcceptGeneration, which the orchestrator repeats.
 	generationWait atomic.Pointer[generationWait]
+	// renewedNumber is that of the last epoch whose cleanup has renewed the leases. A repetition would extend them again.
+	renewedNumber atomic.Uint64
 }
 
 type generationWait struct {
@@ -159,7 +161,7 @@ func (d *Director) doWork(ctx context.Context, work protocol.Work, epoch protoco
 	case protocol.WorkAwaitDrain:
 		return d.awaitDrain(ctx, epoch)
 	case protocol.WorkAwaitTerm:
-		return d.waitForBridge(ctx, epoch, nil)
+		return d.waitForElection(ctx, epoch)
 	case protocol.WorkEndUnanchoredLeases:
 		return d.endUnanchoredLeases(ctx, epoch)
 	case protocol.WorkAwaitRevocations:
@@ -177,12 +179,17 @@ func (d *Director) proveStandby(ctx context.Context, epoch protocol.Epoch) error
 		return err
 	}
 	// Renewals that were acknowledged in async mode reached only the primary. They all precede this pass.
-	uncoveredTTL, err := d.renewAllLeases(ctx, epoch.Primary.GetOther())
+	uncovered, err := d.renewAllLeases(ctx, epoch.Primary.GetOther())
 	if err != nil {
 		return err
 	}
-	// The standby may hold an older lease with a reused id and a shorter TTL. Those renewals then have to run out.
-	if err := d.Clock.Sleep(ctx, uncoveredTTL); err != nil {
+	// The standby may hold an older lease with a reused id and a shorter TTL, from a late grant or a gateway of v0.3.0.
+	// Those renewals then have to run out.
+	if uncovered.TTL > maxAwaitedSeconds {
+		return fmt.Errorf("lease %x has a TTL of %d s, and a shorter one on the %s; revoke it, or seed again",
+			uncovered.ID, uncovered.TTL, epoch.Primary.GetOther())
+	}
+	if err := d.Clock.Sleep(ctx, time.Duration(uncovered.TTL)*time.Second); err != nil {
 		return err
 	}
 	return d.waitForStandby(ctx, epoch)
@@ -223,12 +230,12 @@ func (d *Director) waitForStandby(ctx context.Context, epoch protocol.Epoch) err
 	}
 }
 
-// renewAllLeases renews the anchored leases of side, those with the shortest TTL last. It returns the longest TTL of an
-// anchor whose lease etcd renewed for less than that, or 0.
-func (d *Director) renewAllLeases(ctx context.Context, side protocol.Side) (time.Duration, error) {
+// renewAllLeases renews the anchored leases of side, those with the shortest TTL last. It returns the anchor with the
+// longest TTL whose lease etcd renewed for less than that, if any.
+func (d *Director) renewAllLeases(ctx context.Context, side protocol.Side) (uncovered protocol.Lease, _ error) {
 	leases, err := d.listLeases(ctx, side)
 	if err != nil {
-		return 0, err
+		return uncovered, err
 	}
 	slices.Reverse(leases)
 	leaseIDs := make([]int64, len(leases))
@@ -236,11 +243,10 @@ func (d *Director) renewAllLeases(ctx context.Context, side protocol.Side) (time
 		leaseIDs[index] = lease.ID
 	}
 	ttls, err := d.Clusters[side].Renew(ctx, leaseIDs)
-	var uncoveredTTL time.Duration
 	for index, ttl := range ttls {
 		if ttl != 0 && ttl < leases[index].TTL {
-			uncoveredTTL = max(uncoveredTTL, time.Duration(leases[index].TTL)*time.Second)
+			return leases[index], err
 		}
 	}
-	return uncoveredTTL, err
+	return uncovered, err
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
 
-// standbyCheckTimeout bounds the wait of a grant for the standby, after which its id counts as occupied.
+// standbyCheckTimeout bounds the wait of a grant for the standby, which may then still have the id's earlier lease.
 const standbyCheckTimeout = time.Second
 
 // Grant grants and anchors a lease. The anchor takes a revision, unlike etcd's own grant.
@@ -23,19 +23,23 @@ func (g *Gateway) Grant(ctx context.Context, requested protocol.Lease) (protocol
 	if requested.ID == protocol.AbsentLeaseID {
 		return protocol.Lease{}, rpctypes.ErrGRPCLeaseExist
 	}
-	var lease protocol.Lease
+	// accepted is requested with the TTL that was sent to the primary.
+	var lease, accepted protocol.Lease
 	// grantEpoch is the one in which lease was granted, or nil. After a change of epoch, a second grant of a chosen id
 	// on the same cluster would fail.
 	var grantEpoch *protocol.Epoch
 	err := g.repeatAttempt(ctx, func(epoch protocol.Epoch, _ Cluster) (err error) {
 		if grantEpoch == nil || grantEpoch.Primary != epoch.Primary {
 			grantEpoch = nil
-			if lease, err = g.sendGrant(ctx, epoch, requested); err != nil {
+			if accepted, err = g.checkChosenID(ctx, epoch, requested); err != nil {
+				return err
+			}
+			if lease, err = g.sendGrant(ctx, epoch, accepted); err != nil {
 				return err
 			}
 			grantEpoch = &epoch
 		}
-		err = g.completeGrant(ctx, *grantEpoch, epoch, lease, requested)
+		err = g.completeGrant(ctx, *grantEpoch, epoch, lease, accepted)
 		if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) || errors.Is(err, rpctypes.ErrGRPCLeaseExist) &&
 			requested.ID == 0 {
 			grantEpoch = nil
@@ -67,13 +71,8 @@ func (g *Gateway) sendGrant(
 	ctx context.Context, epoch protocol.Epoch, requested protocol.Lease,
 ) (protocol.Lease, error) {
 	sent := requested
-	switch {
-	case requested.ID == 0 && epoch.Mode != protocol.ModeTransparent:
+	if requested.ID == 0 && epoch.Mode != protocol.ModeTransparent {
 		sent.ID = g.chooseLeaseID()
-	case requested.ID != 0 && (epoch.FencedTerm != 0 || epoch.HasLink()):
-		if err := g.checkChosenID(ctx, epoch, requested); err != nil {
-			return protocol.Lease{}, err
-		}
 	}
 	lease, err := g.Clusters[epoch.Primary].Grant(ctx, sent)
 	switch {
@@ -98,35 +97,65 @@ func (g *Gateway) chooseLeaseID() int64 {
 	return protocol.NewLeaseID(g.LeaseSerial)
 }
 
-// checkChosenID refuses an id that an ended lease still occupies in a way that etcd's own check does not show.
-func (g *Gateway) checkChosenID(ctx context.Context, epoch protocol.Epoch, requested protocol.Lease) error {
+// checkChosenID returns the lease to grant for requested. An ended lease may still occupy its id in a way that etcd's
+// own check does not show. The standby's cannot be replaced, so the new one takes a shorter TTL from it, and is refused
+// for a longer one.
+func (g *Gateway) checkChosenID(ctx context.Context, epoch protocol.Epoch, requested protocol.Lease,
+) (protocol.Lease, error) {
+	if requested.ID == 0 || epoch.FencedTerm == 0 && !epoch.HasLink() {
+		return requested, nil
+	}
 	state, err := g.confirmEpoch(ctx, epoch, requested.ID)
 	if err != nil || state.AnchorTTL != 0 || state.HasTombstone {
 		// With a tombstone, a client that repeats its grant would keep the cleanup revoking.
-		return cmp.Or(err, rpctypes.ErrGRPCLeaseExist)
+		return requested, cmp.Or(err, rpctypes.ErrGRPCLeaseExist)
 	}
-	if !state.MayOutlast(requested) {
-		return nil
+	if !state.MayBeReused(requested.ID) {
+		return requested, nil
 	}
-	// The standby's lease cannot be replaced, so after a handover the new one would have its TTL.
-	standby, deadline := epoch.Primary.GetOther(), g.Clock.GetTime()+standbyCheckTimeout
-	for g.GetEpoch() == epoch {
-		standbyState, err := g.observeState(ctx, standby, 0)
-		if position, found := standbyState.GetPosition(epoch); err == nil && found && position >= state.Revision {
-			earlier, err := g.Clusters[standby].InspectLease(ctx, requested.ID, false)
-			if err != nil || earlier.GrantedTTL > requested.TTL {
-				return rpctypes.ErrGRPCLeaseExist
+	standby, earlierTTL := g.Clusters[epoch.Primary.GetOther()], state.RecordedTTL
+	isShorter := state.MayOutlast(requested)
+	if isShorter || earlierTTL < requested.TTL {
+		// Only a standby that has replayed the earlier grant can show that its lease has expired.
+		isCurrent, err := g.waitForReplay(ctx, epoch, state.Revision)
+		if err != nil {
+			return requested, err
+		}
+		if isCurrent {
+			earlier, err := standby.InspectLease(ctx, requested.ID, false)
+			if isCurrent = err == nil; isCurrent {
+				earlierTTL = earlier.GrantedTTL
 			}
-			return nil
+		}
+		if isShorter && (!isCurrent || earlierTTL > requested.TTL) {
+			return requested, rpctypes.ErrGRPCLeaseExist
+		}
+	}
+	if earlierTTL == 0 {
+		return requested, nil
+	}
+	if epoch.IsSync() {
+		// The bridge renews it before the replay. An overdue lease would delay that, and with it every client.
+		_, _ = standby.Renew(ctx, []int64{requested.ID})
+	}
+	return protocol.Lease{ID: requested.ID, TTL: min(requested.TTL, earlierTTL)}, nil
+}
+
+// waitForReplay reports whether the standby of epoch reaches revision within standbyCheckTimeout.
+func (g *Gateway) waitForReplay(ctx context.Context, epoch protocol.Epoch, revision int64) (bool, error) {
+	for deadline := g.Clock.GetTime() + standbyCheckTimeout; g.GetEpoch() == epoch; {
+		state, err := g.observeState(ctx, epoch.Primary.GetOther(), 0)
+		if position, found := state.GetPosition(epoch); err == nil && found && position >= revision {
+			return true, nil
 		}
 		if g.Clock.GetTime() >= deadline {
-			return rpctypes.ErrGRPCLeaseExist
+			return false, nil
 		}
 		if err := g.Clock.Sleep(ctx, idleInterval); err != nil {
-			return err
+			return false, err
 		}
 	}
-	return errRetry
+	return false, errRetry
 }
 
 // completeGrant returns nil once lease, which was granted in grantEpoch, exists for clients in epoch.
@@ -159,8 +188,8 @@ func (g *Gateway) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) 
 	var ttls []int64
 	err := g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) (err error) {
 		renewedIDs := leaseIDs
-		if epoch.FencedTerm != 0 {
-			// The cleanup waits for the leases without an anchor to expire, and a client may go on renewing one.
+		if epoch.RequiresAnchors() {
+			// An ended lease occupies its id, and delays a cleanup, until it expires. A client may go on renewing it.
 			if renewedIDs, err = maskUnanchoredIDs(ctx, primary, leaseIDs); err != nil {
 				return errRetry
 			}
@@ -168,7 +197,7 @@ func (g *Gateway) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) 
 		ttls, err = primary.Renew(ctx, renewedIDs)
 		standbyTTLs, anchorTTLs := ttls, ttls
 		if err == nil && epoch.IsSync() {
-			standbyTTLs, err = g.Clusters[epoch.Primary.GetOther()].Renew(ctx, leaseIDs)
+			standbyTTLs, err = g.Clusters[epoch.Primary.GetOther()].Renew(ctx, renewedIDs)
 		}
 		if err == nil && epoch.RequiresAnchors() {
 			anchorTTLs, err = readTTLs(ctx, primary, leaseIDs, protocol.NewAnchorsRequest)

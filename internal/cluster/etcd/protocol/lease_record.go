@@ -1,14 +1,16 @@
 package protocol
 
 import (
+	"bytes"
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 )
 
 // A cleanup must end each lease that has lost its anchor, and no lease that a client has granted on a member directly.
 // So every id that has had an anchor stays recognizable until then. A gateway chooses ids with a tag. Any other id gets
-// a record: a reserved key without a lease, which holds the TTL that was last requested for it.
+// a record: a reserved key without a lease, which holds the TTL that was last sent to etcd for it.
 // See journal/etcd-lease-records.md.
 const (
 	// leaseKeysStart and anchorEnd bound the records and the anchors.
@@ -42,10 +44,28 @@ func NewRecordsRequest(leaseIDs []int64) *pb.TxnRequest {
 	return newKeysRequest(leaseIDs, getRecordKey)
 }
 
-// MayOutlast reports whether a standby may hold an earlier lease with the id of requested, and a longer TTL. s must
-// have been read with that id.
+// MayBeReused reports whether a standby may hold an earlier lease with leaseID. s must have been read with that id.
+func (s State) MayBeReused(leaseID int64) bool {
+	return s.Epoch.HasLink() && (s.RecordedTTL != 0 || IsTagged(leaseID))
+}
+
+// MayOutlast reports whether such a lease may have a longer TTL than requested.
 func (s State) MayOutlast(requested Lease) bool {
-	return s.Epoch.HasLink() && (s.RecordedTTL > max(requested.TTL, 1) || s.RecordedTTL == 0 && IsTagged(requested.ID))
+	return s.RecordedTTL > max(requested.TTL, 1) || s.RecordedTTL == 0
+}
+
+// ListReusedIDs returns the id of the lease that the revision anchors, if an earlier lease may have had it.
+func (r Revision) ListReusedIDs() (leaseIDs []int64) {
+	for index, event := range r.Events {
+		// NewAnchorRequest puts the record after the anchor.
+		if index == 0 || event.Type != mvccpb.PUT || !bytes.HasPrefix(event.Kv.Key, []byte(recordPrefix)) {
+			continue
+		}
+		if leaseID := r.Events[index-1].Kv.Lease; event.Kv.Version > 1 || IsTagged(leaseID) {
+			leaseIDs = append(leaseIDs, leaseID)
+		}
+	}
+	return leaseIDs
 }
 
 // NewLeaseKeysRequest returns the read of the first records, anchors and tombstones.

@@ -1,0 +1,143 @@
+//go:build external
+
+package etcdmirror
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+func startMirroredSite(t *testing.T, memberCount int) (_ *realSite, stopBridge func()) {
+	s := startRealSite(t, memberCount)
+	s.seedTarget()
+	stopBridge = s.startBridge()
+	s.waitForMirror()
+	return s, stopBridge
+}
+
+func (s *realSite) grantLease(requested protocol.Lease) protocol.Lease {
+	s.tb.Helper()
+	lease, err := s.gateway.Grant(s.tb.Context(), requested)
+	testsupport.RequireNoError(s.tb, err)
+	return lease
+}
+
+func (c *realCluster) inspectLease(leaseID int64) *clientv3.LeaseTimeToLiveResponse {
+	response, err := c.direct.TimeToLive(c.tb.Context(), clientv3.LeaseID(leaseID))
+	testsupport.RequireNoError(c.tb, err)
+	return response
+}
+
+// proposeCheckpoint appends the entry that a leader with lease checkpoints writes every 5 minutes. Before 3.6, a member
+// stores it only with --experimental-enable-lease-checkpoint-persist.
+func (c *realCluster) proposeCheckpoint(leaseID, remainingTTL int64) {
+	status, err := c.direct.Status(c.tb.Context(), c.addresses[0])
+	testsupport.RequireNoError(c.tb, err)
+	data, err := proto.Marshal(&pb.InternalRaftRequest{Header: &pb.RequestHeader{ID: 1},
+		LeaseCheckpoint: &pb.LeaseCheckpointRequest{
+			Checkpoints: []*pb.LeaseCheckpoint{{ID: leaseID, Remaining_TTL: remainingTTL}}}})
+	testsupport.RequireNoError(c.tb, err)
+	body, err := proto.Marshal(&raftpb.Message{Type: raftpb.MsgProp.Enum(), To: &status.Header.MemberId,
+		Entries: []*raftpb.Entry{{Data: data}}})
+	testsupport.RequireNoError(c.tb, err)
+	request, err := http.NewRequestWithContext(c.tb.Context(), http.MethodPost, "http://"+c.hosts[0]+":2480/raft",
+		strings.NewReader(string(body)))
+	testsupport.RequireNoError(c.tb, err)
+	request.Header.Set("X-Etcd-Cluster-ID", strconv.FormatUint(status.Header.ClusterId, 16))
+	request.Header.Set("X-Server-Version", "3.4.0")
+	request.Header.Set("X-Min-Cluster-Version", "3.0.0")
+	response, err := (&http.Client{Transport: &http.Transport{DisableKeepAlives: true}}).Do(request)
+	testsupport.RequireNoError(c.tb, err)
+	response.Body.Close()
+	testsupport.WaitUntil(c.tb, waitTimeout, "the checkpoint shortens a renewal",
+		func() bool { return c.measureRenewal(leaseID) <= remainingTTL })
+}
+
+// measureRenewal returns the seconds for which a renewal lasts.
+func (c *realCluster) measureRenewal(leaseID int64) int64 {
+	_, err := c.direct.KeepAliveOnce(c.tb.Context(), clientv3.LeaseID(leaseID))
+	testsupport.RequireNoError(c.tb, err)
+	return c.inspectLease(leaseID).TTL
+}
+
+func TestSeedClearsLeaseCheckpoints(t *testing.T) {
+	s := startSource(newRealCluster(t, *targetBinary, 1), newRealCluster(t, *targetBinary, 1))
+	lease := s.grantLease(protocol.Lease{TTL: 3600})
+	s.clusters[protocol.Source].proposeCheckpoint(lease.ID, 300)
+	s.seedTarget()
+	if ttl := s.clusters[protocol.Target].measureRenewal(lease.ID); ttl < 3000 {
+		t.Errorf("a renewal on the target lasts %d s, expected %d s", ttl, lease.TTL)
+	}
+}
+
+func TestLongerGrantOfAnIDHasOneTTLOnBothClusters(t *testing.T) {
+	s, _ := startMirroredSite(t, 1)
+	earlier := s.grantLease(protocol.Lease{ID: 1, TTL: 30})
+	testsupport.RequireNoError(t, s.gateway.Revoke(t.Context(), earlier.ID))
+	later := s.grantLease(protocol.Lease{ID: earlier.ID, TTL: 300})
+	s.handOver()
+	for side, cluster := range s.clusters {
+		if ttl := cluster.inspectLease(later.ID).GrantedTTL; ttl != later.TTL {
+			t.Errorf("the lease has TTL %d on the %s, and its client was told %d", ttl, sides[side], later.TTL)
+		}
+	}
+}
+
+func TestRenewalsOfAnEndedLeaseDoNotKeepItsID(t *testing.T) {
+	s, _ := startMirroredSite(t, 1)
+	lease := s.grantLease(protocol.Lease{ID: 1, TTL: 5})
+	testsupport.RequireNoError(t, s.gateway.Revoke(t.Context(), lease.ID))
+	s.handOver()
+	testsupport.WaitUntil(t, waitTimeout, "the id is free", func() bool {
+		time.Sleep(100 * time.Millisecond)
+		if ttls, err := s.gateway.Renew(t.Context(), []int64{lease.ID}); err != nil || ttls[0] != 0 {
+			t.Fatalf("the renewal of the ended lease returned %v and error %v, expected TTL 0", ttls, err)
+		}
+		_, err := s.gateway.Grant(t.Context(), lease)
+		if !errors.Is(err, rpctypes.ErrGRPCLeaseExist) {
+			testsupport.RequireNoError(t, err)
+		}
+		return err == nil
+	})
+}
+
+func TestRetireDoesNotSpreadTheDeadlines(t *testing.T) {
+	// A new leader spreads the deadlines of over 750 leases, so that these would take 4 s more.
+	const leaseCount, ttl = 3000, 600
+	s, _ := startMirroredSite(t, 1)
+	var group errgroup.Group
+	group.SetLimit(100)
+	leases := make([]protocol.Lease, leaseCount)
+	for index := range leases {
+		group.Go(func() (err error) {
+			ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
+			defer cancel()
+			leases[index], err = s.gateway.Grant(ctx, protocol.Lease{TTL: ttl})
+			return err
+		})
+	}
+	testsupport.RequireNoError(t, group.Wait())
+	s.handOver()
+	s.runTransition(replication.Retire, protocol.Target, replication.ModeStandalone)
+	for index := 0; index < leaseCount; index += 50 {
+		if remaining := s.clusters[protocol.Target].inspectLease(leases[index].ID).TTL; remaining > ttl {
+			t.Fatalf("a lease has %d s left after the retire, expected at most %d s", remaining, ttl)
+		}
+	}
+}
