@@ -24,6 +24,7 @@ func TestEmptiedOrchestratorNamesTheOverrideOfAFencedRestoredTarget(t *testing.T
 			return s.target.committed.Control.Phase == replication.PhaseFenced
 		})
 		s.orchestrator.replaceLog("wiped", core.State{})
+		s.orchestrator.restart()
 		s.orchestrator.submit(core.Step{Action: core.ActionResume})
 		s.followAlertsUntilQuiet()
 		s.requireWrites()
