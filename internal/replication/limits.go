@@ -32,3 +32,6 @@ const MaxLeaseCount = 1_000_000
 func (s *Status) IsDatabaseFull() bool {
 	return s.MaxDatabaseBytes > 0 && s.DatabaseBytes >= s.MaxDatabaseBytes
 }
+
+// MinBumpLength is the length of a revision bump if the proposer's clock is behind the revision. No gap is shorter.
+const MinBumpLength = 1 << 16

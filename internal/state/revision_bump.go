@@ -6,14 +6,11 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// minBumpLength is the length of a revision bump if the proposer's clock is behind the revision.
-const minBumpLength = 1 << 16
-
 // bumpRevision moves a primary past every revision that a lost history can have assigned. unixMicroseconds
 // is the proposer's clock: no cluster assigns a revision each microsecond, so it is ahead of any such history.
 // firstUncertain is that of replication.Gap.
 func (m *Machine) bumpRevision(unixMicroseconds int64, isLossless bool, firstUncertain kv.Revision) {
-	revision := max(m.position.Revision+minBumpLength, kv.Revision(unixMicroseconds))
+	revision := max(m.position.Revision+replication.MinBumpLength, kv.Revision(unixMicroseconds))
 	parent := m.control.Lineage.GetCurrent().ID
 	branch := replication.Branch{
 		ID: max(parent+1, replication.BranchID(unixMicroseconds)), Parent: parent, Base: m.position,

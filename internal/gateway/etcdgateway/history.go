@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state/mvcc"
 	"github.com/zorvanne/cutover/internal/state/watch"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
@@ -40,6 +41,8 @@ type segment struct {
 	// changes only grows, so a copy of the slice needs no lock.
 	changes []mvcc.Change
 	size    int
+	// skips holds the ends of each run of revisions that the upstream omitted, and that is long enough for a gap of v2.
+	skips [][2]kv.Revision
 	// isGrowing protects the segment from eviction, and promises revision last+1.
 	isGrowing bool
 	// useSerial is history.useCount at the last use.
@@ -49,6 +52,11 @@ type segment struct {
 // hasKeys reports whether the segment has every change of keys, which is nil for all keys.
 func (s *segment) hasKeys(keys *kv.KeyRange) bool {
 	return s.keys == nil || keys != nil && bytes.Equal(s.keys.Key, keys.Key) && bytes.Equal(s.keys.End, keys.End)
+}
+
+// mayBeInGap reports whether only the upstream can tell if a watch may continue after cursor.
+func (s *segment) mayBeInGap(cursor kv.Revision) bool {
+	return slices.ContainsFunc(s.skips, func(skip [2]kv.Revision) bool { return skip[0] < cursor && cursor < skip[1] })
 }
 
 // history is a watch.History that caches parts of the site's history. One watch of the primary appends the current
@@ -98,7 +106,7 @@ func (h *history) needsPrevious() bool { return h.withoutPrevious.Err() != nil }
 // GetRevision implements watch.History.
 func (h *history) GetRevision() kv.Revision { return kv.Revision(h.revision.Load()) }
 
-// SkipGap implements watch.History. etcd's revisions have no gaps.
+// SkipGap implements watch.History. A segment covers a gap of v2 like any revisions without events.
 func (h *history) SkipGap(revision kv.Revision) kv.Revision { return revision }
 
 // FindEventGapEnd implements watch.History.
@@ -164,6 +172,7 @@ func (h *history) findSegment(keys *kv.KeyRange, after kv.Revision) (promising *
 		switch {
 		case needsPrevious && !candidate.hasPrevious:
 		case after < candidate.after || after > candidate.last || !candidate.hasKeys(keys):
+		case candidate.mayBeInGap(after):
 		case after < candidate.last:
 			return candidate
 		case candidate.isGrowing:
@@ -203,6 +212,9 @@ func (h *history) appendRevisions(growing *segment, revisions []protocol.Revisio
 		}
 		totalSize += size
 		h.mutex.Lock()
+		if kv.Revision(revision.Number)-growing.last >= replication.MinBumpLength {
+			growing.skips = append(growing.skips, [2]kv.Revision{growing.last, kv.Revision(revision.Number)})
+		}
 		growing.changes, growing.last, growing.size = changes, kv.Revision(revision.Number), growing.size+size
 		if growing.size >= h.maxBytes/segmentsPerHistory {
 			h.closeSegment(growing)

@@ -14,6 +14,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -24,6 +25,8 @@ const keyCount = 7
 type fakeUpstream struct {
 	head, compaction, watchCount, previousCount atomic.Int64
 	canWatchRanges                              bool
+	// The revisions between gapStart and gapEnd do not exist, as on a restored v2 cluster.
+	gapStart, gapEnd int64
 }
 
 func getKey(revision int64) string { return fmt.Sprint(revision % keyCount) }
@@ -43,8 +46,16 @@ func (u *fakeUpstream) WatchKeys(ctx context.Context, keys *kv.KeyRange, after i
 		if compaction := u.compaction.Load(); after+1 < compaction {
 			return etcd.CompactedError{FirstRevision: compaction}
 		}
+		if u.gapStart < after && after < u.gapEnd {
+			return etcd.CompactedError{FirstRevision: u.gapEnd}
+		}
 		var revisions []protocol.Revision
 		for last := min(head, after+1+rand.Int64N(100)); after < last; {
+			if after == u.gapStart && u.gapEnd != 0 {
+				after = u.gapEnd
+				revisions = append(revisions, protocol.Revision{Number: after})
+				break
+			}
 			after++
 			event := &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte(getKey(after)), ModRevision: after, Version: 1}}
 			if withPrevious {
@@ -68,6 +79,10 @@ func (u *fakeUpstream) WatchKeys(ctx context.Context, keys *kv.KeyRange, after i
 // startHistory returns a history that holds about 2,000 revisions.
 func startHistory(t *testing.T, head int64, canWatchRanges bool) (*history, *fakeUpstream) {
 	source := &fakeUpstream{canWatchRanges: canWatchRanges}
+	return runHistory(t, source, head), source
+}
+
+func runHistory(t *testing.T, source *fakeUpstream, head int64) *history {
 	source.head.Store(head)
 	h := newHistory(source)
 	h.maxBytes = 256 << 10
@@ -75,7 +90,7 @@ func startHistory(t *testing.T, head int64, canWatchRanges bool) (*history, *fak
 	task.Go(func() { h.run(t.Context()) })
 	t.Cleanup(task.Wait)
 	testsupport.WaitUntil(t, 10*time.Second, "the history has a revision", func() bool { return h.GetRevision() > 0 })
-	return h, source
+	return h
 }
 
 // receiveThrough watches the key of revision start, and checks each event and Progress until last.
@@ -197,5 +212,33 @@ func TestPreviousValuesAreLoadedFromTheFirstWatchThatNeedsThem(t *testing.T) {
 		}
 		source.head.Store(last)
 		watchers.Wait()
+	}
+}
+
+// A client that has seen a revision inside the gap has seen a history that the restore has lost.
+func TestWatchFromInsideAGapIsNotServedFromMemory(t *testing.T) {
+	for _, canWatchRanges := range []bool{false, true} {
+		const gapStart, gapEnd = 100, 100 + replication.MinBumpLength
+		source := &fakeUpstream{canWatchRanges: canWatchRanges, gapStart: gapStart, gapEnd: gapEnd}
+		h := runHistory(t, source, gapEnd+100)
+		receiveUpdate := func(start kv.Revision) (update *kv.Update) {
+			s := newSession(h)
+			defer s.Close()
+			request := kv.WatchRequest{ID: 1, Keys: kv.SingleKey("0"), StartRevision: start}
+			testsupport.RequireNoError(t, s.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{request}}))
+			for update == nil || len(update.CaughtUp)+len(update.Ended) == 0 {
+				var err error
+				update, err = s.Receive(t.Context())
+				testsupport.RequireNoError(t, err)
+			}
+			return update
+		}
+		if update := receiveUpdate(gapStart - 50); len(update.Ended) > 0 {
+			t.Fatalf("the watch from before the gap ended with %+v", update.Ended)
+		}
+		update := receiveUpdate(gapStart + 50)
+		if len(update.Ended) == 0 || update.Ended[0].Error.Code != kv.CodeCompacted {
+			t.Errorf("the watch from inside the gap got %+v, expected the compacted error", update)
+		}
 	}
 }
