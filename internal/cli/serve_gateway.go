@@ -124,21 +124,19 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 	if site.Name == "" {
 		site.Name = policy.Credentials.GetIdentity().Site
 	}
-	listenPolicy := policy
-	listenPolicy.IsGateway = true
+	policy.IsGateway = true
 	if options.inheritedIdentity != "" {
 		if policy.Credentials == nil {
 			return errors.New("--inherited-identity needs --identity, or a plan with certs")
 		}
-		listenPolicy.Credentials, err = security.Load(options.inheritedIdentity,
+		err := policy.Credentials.Inherit(options.inheritedIdentity,
 			security.Identity{Role: security.RoleNode, Site: site.Name})
 		if err != nil {
 			return fmt.Errorf("--inherited-identity: %w", err)
 		}
-		go listenPolicy.Credentials.FollowFiles(command.Context(), policy.Logger)
 	}
-	// The site's bridges and gateways poll the address of a retired node.
-	listener, err := listenForGateway(listenPolicy, site.Name, cmp.Or(options.listen, own.Address),
+	// The site's bridges and gateways poll the status at the address of a retired node.
+	listener, err := listenForGateway(policy, site.Name, cmp.Or(options.listen, own.Address),
 		certs.ListGatewayPatterns(site.Name)...)
 	if err != nil {
 		return err

@@ -47,6 +47,9 @@ func NewPolicy(identity string, limits Limits) *Policy {
 	return p
 }
 
+// NewEmptyPolicy returns the policy of an identity that may use no key and no lease.
+func NewEmptyPolicy(identity string) *Policy { return &Policy{identity: identity} }
+
 // Check returns an error with kv.CodePermissionDenied unless the client may send request. It depends on no stored
 // state, so its answer reveals none. request need not be valid: each field is checked, and both branches of a
 // transaction.

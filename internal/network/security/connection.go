@@ -101,7 +101,7 @@ type connection struct {
 	handshakeErr  error
 	// peer is set when the handshake has succeeded.
 	peer atomic.Pointer[Identity]
-	// verified.chain is set before peer.
+	// verified is set before peer.
 	verified verifiedPeer
 
 	// probed holds the probedCount bytes of plaintext that ParkRead has found.
@@ -146,7 +146,6 @@ func (c *connection) runHandshake(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
 	c.own.reloadIfDue()
-	c.verified.checkedList.Store(c.own.revoked.Load())
 	slot := &handshakeSlot{ctx: ctx, limiter: c.limiter}
 	defer slot.release()
 	if c.listener == nil {
@@ -160,25 +159,23 @@ func (c *connection) runHandshake(ctx context.Context) error {
 		return err
 	}
 	c.records.slot = nil
-	usage := x509.ExtKeyUsageClientAuth
+	c.verified.presented, c.verified.usage = c.tls.ConnectionState().PeerCertificates, x509.ExtKeyUsageClientAuth
 	if c.listener == nil {
-		usage = x509.ExtKeyUsageServerAuth
+		c.verified.usage = x509.ExtKeyUsageServerAuth
 	}
-	var err error
-	if c.verified.chain, err = c.own.keys.Load().verifyChain(c.tls.ConnectionState().PeerCertificates,
-		usage); err != nil {
+	if err := c.verified.checkTrust(c.own); err != nil {
 		return err
 	}
-	peer, err := ReadIdentity(c.verified.chain[0])
+	peer, err := ReadIdentity(c.verified.presented[0])
 	if err == nil {
 		c.peer.Store(&peer)
 	}
 	return err
 }
 
-// checkRevocation closes an established connection whose peer a new list revokes.
-func (c *connection) checkRevocation() error {
-	err := c.verified.checkRevocation(c.own)
+// checkTrust closes an established connection whose peer is revoked, has expired or has lost its authority.
+func (c *connection) checkTrust() error {
+	err := c.verified.checkTrust(c.own)
 	if err != nil {
 		_ = c.Close()
 	}
@@ -190,9 +187,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		return 0, err
 	}
 	count, err := c.readPlaintext(buffer)
-	// The read may have waited since before the revocation.
-	if revocation := c.checkRevocation(); revocation != nil {
-		return 0, revocation
+	// The read may have waited since the peer was trusted.
+	if refusal := c.checkTrust(); refusal != nil {
+		return 0, refusal
 	}
 	return count, err
 }
@@ -233,7 +230,7 @@ func (c *connection) ParkRead(resume func()) bool {
 
 // TryWrite implements socket.TryWriter. If it has sent only part of data it returns 0, and Write sends the rest.
 func (c *connection) TryWrite(data []byte) int {
-	if len(data) == 0 || len(data) > maxWriteBytes || c.peer.Load() == nil || c.checkRevocation() != nil {
+	if len(data) == 0 || len(data) > maxWriteBytes || c.peer.Load() == nil || c.checkTrust() != nil {
 		return 0
 	}
 	if _, err := c.tls.Write(data); err != nil {
@@ -252,7 +249,7 @@ func (c *connection) Write(data []byte) (int, error) {
 	if err := c.completeHandshake(context.Background()); err != nil {
 		return 0, err
 	}
-	if err := c.checkRevocation(); err != nil {
+	if err := c.checkTrust(); err != nil {
 		return 0, err
 	}
 	c.writeMutex.Lock()
@@ -287,7 +284,7 @@ type peerAddress struct {
 func (c *connection) RemoteAddr() net.Addr { return peerAddress{c.Conn.RemoteAddr(), c} }
 
 // GetPeer completes the handshake of conn and returns the other end's identity.
-// It returns the zero Identity only for a plaintext connection, and as readClientIdentity does for a *tls.Conn.
+// It returns the zero Identity only for a plaintext connection, and as readEtcdPeerIdentity does for a *tls.Conn.
 func GetPeer(conn net.Conn) (Identity, error) {
 	if standard, isStandard := conn.(*tls.Conn); isStandard {
 		return getEtcdPeer(standard)

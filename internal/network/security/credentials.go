@@ -27,9 +27,12 @@ type Credentials struct {
 	keys      atomic.Pointer[keySet]
 	revoked   atomic.Pointer[revocationList]
 	reloadErr atomic.Pointer[error]
-	// reloadMutex serializes the changes to those three, and guards reloadedAt.
-	reloadMutex sync.Mutex
-	reloadedAt  time.Time
+	// inherited is nil without a call of Inherit. Only the reloads of c reload it.
+	inherited atomic.Pointer[Credentials]
+	// reloadMutex serializes the changes to those four, and guards the fields below.
+	reloadMutex    sync.Mutex
+	revocationFile revocationFile
+	reloadedAt     time.Time
 }
 
 // Load reads an identity directory, whose identity must match one of expected.
@@ -78,9 +81,10 @@ func (c *Credentials) readFiles() error {
 	if err != nil {
 		return err
 	}
-	revoked, err := readRevocationList(c.directory, nil)
+	c.revocationFile.directory = c.directory
+	err = c.revocationFile.reload()
 	c.keys.Store(keys)
-	c.revoked.Store(revoked)
+	c.revoked.Store(c.revocationFile.listed)
 	c.reloadErr.Store(new(error))
 	c.reloadedAt = time.Now()
 	return err
@@ -102,8 +106,10 @@ func (c *Credentials) HasHost(host string) bool {
 // newConfig returns the configuration of either end. The peer's certificate must have usage and match one of accepted.
 func (c *Credentials) newConfig(usage x509.ExtKeyUsage, accepted []Identity) *tls.Config {
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS13,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &c.keys.Load().certificate, nil },
+		MinVersion: tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			return &c.getServerKeys().certificate, nil
+		},
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &c.keys.Load().certificate, nil
 		},

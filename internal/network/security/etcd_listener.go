@@ -20,7 +20,7 @@ import (
 )
 
 // A gateway in front of etcd uses etcd's own certificates, which need no identity. It follows their files, the
-// RevocationFile beside their authority, and the limits of a client that has an identity.
+// RevocationFile beside their authority, and the role, site and limits of a client that has an identity.
 
 // LoadEtcdCredentials returns credentials for WrapEtcdListener, or nil if all paths are empty.
 // With an empty authorityPath, clients need no certificate.
@@ -36,30 +36,26 @@ func LoadEtcdCredentials(authorityPath, certificatePath, keyPath string) (*Crede
 }
 
 // readEtcdKeySet is readKeySet for a certificate that the clients' authority need not have signed.
-func readEtcdKeySet(authorityPath, certificatePath, keyPath string, previous *keySet) (_ *keySet, err error) {
-	s := &keySet{}
+func readEtcdKeySet(authorityPath, certificatePath, keyPath string, previous *keySet) (*keySet, error) {
 	paths := []string{certificatePath, keyPath}
 	if authorityPath != "" {
-		paths, s.authority = append(paths, authorityPath), x509.NewCertPool()
+		paths = append(paths, authorityPath)
 	}
-	for _, path := range paths {
-		contents, err := os.ReadFile(path)
-		if err != nil {
+	contents := make([][]byte, len(paths))
+	for index, path := range paths {
+		var err error
+		if contents[index], err = os.ReadFile(path); err != nil {
 			return nil, err
 		}
-		s.contents = append(s.contents, contents)
 	}
-	if previous != nil && slices.EqualFunc(s.contents, previous.contents, bytes.Equal) {
+	if previous != nil && slices.EqualFunc(contents, previous.contents, bytes.Equal) {
 		return previous, nil
 	}
-	if s.authority != nil && !s.authority.AppendCertsFromPEM(s.contents[2]) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", authorityPath)
+	s, err := parseKeySet(certificatePath, authorityPath, contents)
+	if err != nil {
+		return nil, fmt.Errorf("load %q: %w", paths, err)
 	}
-	if s.certificate, err = tls.X509KeyPair(s.contents[0], s.contents[1]); err != nil {
-		return nil, fmt.Errorf("load cert %s and key %s: %w", certificatePath, keyPath, err)
-	}
-	s.chain, err = x509.ParseCertificates(slices.Concat(s.certificate.Certificate...))
-	return s, err
+	return s, nil
 }
 
 // WrapEtcdListener returns the two arguments of tls.NewListener, whose connections work with GetPeer.
@@ -105,7 +101,7 @@ func (l etcdListener) Accept() (net.Conn, error) {
 	return &etcdConnection{Conn: raw, own: l.own}, nil
 }
 
-// etcdConnection is the connection under TLS. It closes once its peer is revoked.
+// etcdConnection is the connection under TLS. It closes once its peer is no longer trusted.
 type etcdConnection struct {
 	net.Conn
 	own *Credentials
@@ -117,20 +113,20 @@ type etcdConnection struct {
 func (c *etcdConnection) NetConn() net.Conn { return c.Conn }
 
 func (c *etcdConnection) admitPeer(state tls.ConnectionState, site string) error {
-	peer := &verifiedPeer{chain: slices.Concat(state.VerifiedChains...)}
-	identity, err := readClientIdentity(state)
-	if err == nil && identity.Role != "" {
-		err = identity.Check(Identity{Role: RoleClient, Site: site})
+	peer := &verifiedPeer{presented: state.PeerCertificates, usage: x509.ExtKeyUsageClientAuth}
+	identity, err := readEtcdPeerIdentity(state)
+	if err == nil && identity.Site != "" {
+		err = identity.Check(Identity{Role: identity.Role, Site: site})
 	}
-	if err = cmp.Or(err, peer.checkRevocation(c.own)); err == nil {
+	if err = cmp.Or(err, peer.checkTrust(c.own)); err == nil {
 		c.peer.Store(peer)
 	}
 	return err
 }
 
-func (c *etcdConnection) checkRevocation() (err error) {
+func (c *etcdConnection) checkTrust() (err error) {
 	if peer := c.peer.Load(); peer != nil {
-		if err = peer.checkRevocation(c.own); err != nil {
+		if err = peer.checkTrust(c.own); err != nil {
 			_ = c.Close()
 		}
 	}
@@ -139,27 +135,26 @@ func (c *etcdConnection) checkRevocation() (err error) {
 
 func (c *etcdConnection) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if revocation := c.checkRevocation(); revocation != nil {
-		return 0, revocation
+	if refusal := c.checkTrust(); refusal != nil {
+		return 0, refusal
 	}
 	return count, err
 }
 
 func (c *etcdConnection) Write(data []byte) (int, error) {
-	if err := c.checkRevocation(); err != nil {
+	if err := c.checkTrust(); err != nil {
 		return 0, err
 	}
 	return c.Conn.Write(data)
 }
 
-// readClientIdentity returns the zero Identity unless the peer's certificate has a client's identity, or an invalid
-// one.
-func readClientIdentity(state tls.ConnectionState) (Identity, error) {
+// readEtcdPeerIdentity returns the zero Identity if the peer has no certificate, or one without an identity.
+func readEtcdPeerIdentity(state tls.ConnectionState) (Identity, error) {
 	if len(state.PeerCertificates) == 0 {
 		return Identity{}, nil
 	}
 	identity, err := ReadIdentity(state.PeerCertificates[0])
-	if errors.Is(err, errNoIdentity) || err == nil && identity.Role != RoleClient {
+	if errors.Is(err, errNoIdentity) {
 		return Identity{}, nil
 	}
 	return identity, err
@@ -171,5 +166,5 @@ func getEtcdPeer(conn *tls.Conn) (Identity, error) {
 	if err := conn.HandshakeContext(ctx); err != nil {
 		return Identity{}, err
 	}
-	return readClientIdentity(conn.ConnectionState())
+	return readEtcdPeerIdentity(conn.ConnectionState())
 }

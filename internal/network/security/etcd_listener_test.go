@@ -11,6 +11,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/securitytest"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -55,4 +56,42 @@ func TestEtcdListenerReloadsAndRefusesAnotherSite(t *testing.T) {
 		seen := dialer.ListValidities()
 		return seen[len(seen)-1].End.Equal(renewedEnd)
 	})
+}
+
+func TestEtcdListenerLimitsEachRole(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	own := securitytest.Issue(t, root, nodeIdentity).GetIdentity()
+	getPath := func(name string) string { return filepath.Join(root, nodeIdentity, name) }
+	server, err := security.LoadEtcdCredentials(getPath(security.AuthorityFile), getPath(security.CertificateFile),
+		getPath(security.KeyFile))
+	testsupport.RequireNoError(t, err)
+	raw, err := net.Listen("tcp", "127.0.0.1:0")
+	testsupport.RequireNoError(t, err)
+	defer raw.Close()
+	listener := tls.NewListener(server.WrapEtcdListener(raw, own.Site, slog.New(slog.DiscardHandler)))
+	get := &kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey("key")}}}
+	for name, mayRead := range map[string]bool{
+		clientIdentity: true, "gateway/" + own.Site + "/first": true, "monitor/first": false, "operator/first": false,
+		"orchestrator": false, "gateway/other/first": false, "bridge/other/first": false, "node/other/old": false,
+	} {
+		dial, dialed := securitytest.Issue(t, root, name).WrapDialer(network.DialTCP, own), make(chan net.Conn)
+		go func() {
+			conn, _ := dial(t.Context(), raw.Addr().String()) // Only the server's verdict counts.
+			dialed <- conn
+		}()
+		conn, err := listener.Accept()
+		testsupport.RequireNoError(t, err)
+		peer, err := security.GetPeer(conn)
+		if err == nil {
+			err = peer.NewPolicy().Check(get)
+		}
+		if (err == nil) != mayRead {
+			t.Errorf("a read of %s gives %v, expected permission: %t", name, err, mayRead)
+		}
+		conn.Close()
+		if other := <-dialed; other != nil {
+			other.Close()
+		}
+	}
 }

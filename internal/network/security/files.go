@@ -2,9 +2,9 @@ package security
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -31,6 +31,8 @@ type keySet struct {
 	// chain is that of certificate.
 	chain     chain
 	authority *x509.CertPool
+	// domains holds the SPIFFE trust domains whose identities count.
+	domains []string
 
 	mutex sync.Mutex
 	// verified saves a signature check in each handshake with a known certificate.
@@ -77,22 +79,30 @@ func readKeySet(directory string, previous *keySet) (*keySet, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &keySet{
-		contents: [][]byte{certificate, key, authority}, authority: x509.NewCertPool(),
-		verified: map[verification]chain{},
-	}
-	if previous != nil && slices.EqualFunc(s.contents, previous.contents, bytes.Equal) {
+	contents := [][]byte{certificate, key, authority}
+	if previous != nil && slices.EqualFunc(contents, previous.contents, bytes.Equal) {
 		return previous, nil
 	}
-	if !s.authority.AppendCertsFromPEM(authority) {
-		return nil, errors.New(AuthorityFile + " holds no PEM certificate")
+	s, err := parseKeySet(CertificateFile, AuthorityFile, contents)
+	if err == nil {
+		s.chain, err = s.verifyChain(s.chain, x509.ExtKeyUsageClientAuth)
 	}
-	if s.certificate, err = tls.X509KeyPair(certificate, key); err != nil {
+	return s, err
+}
+
+// parseKeySet takes the contents of a certificate file, its key and optionally a file of authorities. It sets chain to
+// the certificates of the first, which it does not verify.
+func parseKeySet(certificateName, authorityName string, contents [][]byte) (_ *keySet, err error) {
+	s := &keySet{contents: contents, verified: map[verification]chain{}}
+	if s.certificate, err = ParseKeyPair(certificateName, contents[0], contents[1]); err != nil {
 		return nil, err
 	}
-	presented, err := x509.ParseCertificates(slices.Concat(s.certificate.Certificate...))
-	if err == nil {
-		s.chain, err = s.verifyChain(presented, x509.ExtKeyUsageClientAuth)
+	if s.chain, err = x509.ParseCertificates(slices.Concat(s.certificate.Certificate...)); err != nil {
+		return nil, err
+	}
+	if len(contents) > 2 {
+		s.authority, s.domains = x509.NewCertPool(), listDomains(s.chain[0], contents[2])
+		err = AddAuthorities(s.authority, authorityName, contents[2])
 	}
 	return s, err
 }
@@ -113,7 +123,7 @@ func (s *keySet) verifyChain(presented []*x509.Certificate, usage x509.ExtKeyUsa
 		options.Intermediates.AddCert(intermediate)
 	}
 	chains, err := presented[0].Verify(options)
-	if err != nil {
+	if err = cmp.Or(err, checkDomain(presented[0], s.domains)); err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()

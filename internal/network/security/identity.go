@@ -47,9 +47,12 @@ func (i Identity) OmitLimits() Identity {
 	return i
 }
 
-// NewPolicy returns the policy that enforces i.Limits, or nil if there are none.
+// NewPolicy returns the policy that enforces i.Limits, or nil if i may use every key.
 func (i Identity) NewPolicy() *access.Policy {
-	if i.Limits == "" {
+	switch {
+	case i.Role == RoleOrchestrator || i.Role == RoleOperator || i.Role == RoleMonitor:
+		return access.NewEmptyPolicy(i.String())
+	case i.Limits == "":
 		return nil
 	}
 	return access.NewPolicy(i.OmitLimits().String(), i.Limits)
@@ -122,10 +125,10 @@ var errNoIdentity = errors.New(
 func ReadIdentity(certificate *x509.Certificate) (Identity, error) {
 	var texts []string
 	for _, uri := range certificate.URIs {
-		text, found := strings.CutPrefix(uri.EscapedPath(), "/"+uriScheme+"/")
+		text, isFound := cutSPIFFEIdentity(uri)
 		if uri.Scheme == uriScheme {
 			text = uri.Opaque
-		} else if !found || uri.Scheme != "spiffe" {
+		} else if !isFound {
 			continue
 		}
 		if uri.RawQuery != "" || uri.Fragment != "" {

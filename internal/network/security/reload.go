@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,9 +24,22 @@ func (c *Credentials) reloadIfDue() {
 		return
 	}
 	c.reloadedAt = time.Now()
-	revoked, listErr := readRevocationList(c.directory, c.revoked.Load())
-	if listErr == nil {
-		c.revoked.Store(revoked)
+	err := c.reloadFiles()
+	c.reloadErr.Store(&err)
+}
+
+// reloadFiles applies each new revocation, whatever is wrong with the other files. The caller holds c.reloadMutex.
+func (c *Credentials) reloadFiles() error {
+	var inheritedErr error
+	previous := c.revocationFile.listed
+	listErr := c.revocationFile.reload()
+	if c.revocationFile.listed != previous {
+		c.revoked.Store(c.revoked.Load().merge(c.revocationFile.listed))
+	}
+	if inherited := c.inherited.Load(); inherited != nil {
+		inheritedErr = inherited.reloadFiles()
+		c.revoked.Store(c.revoked.Load().merge(inherited.revoked.Load()))
+		inheritedErr = cmp.Or(inheritedErr, c.revoked.Load().checkChain(inherited.keys.Load().chain))
 	}
 	keys, err := c.readKeys(c.keys.Load())
 	if err == nil {
@@ -34,7 +48,7 @@ func (c *Credentials) reloadIfDue() {
 	if err = errors.Join(listErr, err); err != nil {
 		err = fmt.Errorf("identity directory %s: %w", c.directory, err)
 	}
-	c.reloadErr.Store(&err)
+	return errors.Join(err, inheritedErr)
 }
 
 func (c *Credentials) checkOwnChain(own chain) error {
@@ -58,11 +72,11 @@ func (c *Credentials) GetReloadError() error {
 
 // FollowFiles reloads the directory until ctx ends, and logs each change. Without it, only a handshake reloads.
 func (c *Credentials) FollowFiles(ctx context.Context, logger *slog.Logger) {
-	keys, revoked, problem := c.keys.Load(), c.revoked.Load(), fmt.Sprint(nil)
+	keys, serverKeys, revoked, problem := c.keys.Load(), c.getServerKeys(), c.revoked.Load(), fmt.Sprint(nil)
 	wakeup.RunEvery(ctx, ReloadInterval/2, func() {
 		c.reloadIfDue()
-		if keys != c.keys.Load() || revoked != c.revoked.Load() {
-			keys, revoked = c.keys.Load(), c.revoked.Load()
+		if keys != c.keys.Load() || serverKeys != c.getServerKeys() || revoked != c.revoked.Load() {
+			keys, serverKeys, revoked = c.keys.Load(), c.getServerKeys(), c.revoked.Load()
 			logger.Info("reloaded the identity directory", "expiry", c.GetValidity().End,
 				"revoked_count", len(revoked.keys)+len(revoked.serials))
 		}

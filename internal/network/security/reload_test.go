@@ -108,37 +108,6 @@ func TestReloadKeepsTheLastValidFiles(t *testing.T) {
 	testsupport.RequireNoError(t, echoText(conn))
 }
 
-func TestTruncatedRevocationFileKeepsItsKeysRevoked(t *testing.T) {
-	t.Parallel()
-	root := t.TempDir()
-	securitytest.Issue(t, root, nodeIdentity)
-	leakedDirectory := filepath.Join(t.TempDir(), "leaked")
-	identity := securitytest.Issue(t, root, clientIdentity).GetIdentity()
-	testsupport.RequireNoError(t, os.CopyFS(leakedDirectory, os.DirFS(filepath.Join(root, clientIdentity))))
-	testsupport.RequireNoError(t, os.Chmod(filepath.Join(leakedDirectory, security.KeyFile), 0o600))
-	leaked, err := security.Load(leakedDirectory, identity)
-	testsupport.RequireNoError(t, err)
-	authority, err := certs.OpenAuthority(root)
-	testsupport.RequireNoError(t, err)
-	testsupport.RequireNoError(t, authority.Revoke(identity))
-	server, directory := securitytest.Issue(t, root, nodeIdentity), filepath.Join(root, nodeIdentity)
-	go server.FollowFiles(t.Context(), slog.New(slog.DiscardHandler))
-	address := startEchoServer(t, server)
-	dialWithLeakedKey := func() error {
-		return exchangeText(leaked.WrapDialer(network.DialTCP, eastNodes)(t.Context(), address))
-	}
-
-	writeFile(t, directory, security.RevocationFile)
-	testsupport.WaitUntil(t, reloadTimeout, "the reload fails", func() bool { return server.GetReloadError() != nil })
-	requireError(t, dialWithLeakedKey(), "refused the certificate")
-
-	testsupport.RequireNoError(t, os.Remove(filepath.Join(directory, security.RevocationFile)))
-	testsupport.WaitUntil(t, reloadTimeout, "the reload succeeds", func() bool {
-		return server.GetReloadError() == nil
-	})
-	testsupport.RequireNoError(t, dialWithLeakedKey())
-}
-
 // signedPair is a certificate of an outside authority.
 type signedPair struct {
 	certificate *x509.Certificate
@@ -148,11 +117,15 @@ type signedPair struct {
 
 // signPair returns an authority if uri is empty, and a self-signed one if parent is nil.
 func signPair(t *testing.T, parent *signedPair, serial int64, uri string) *signedPair {
+	return signPairUntil(t, parent, serial, uri, time.Now().Add(24*time.Hour))
+}
+
+func signPairUntil(t *testing.T, parent *signedPair, serial int64, uri string, expiry time.Time) *signedPair {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	testsupport.RequireNoError(t, err)
 	template := &x509.Certificate{
 		SerialNumber: big.NewInt(serial), Subject: pkix.Name{CommonName: rand.Text()},
-		NotAfter: time.Now().Add(time.Hour),
+		NotAfter: expiry,
 		IsCA:     uri == "", BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 	}
 	if uri != "" {
@@ -170,34 +143,34 @@ func signPair(t *testing.T, parent *signedPair, serial int64, uri string) *signe
 	return &signedPair{certificate, key, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed})}
 }
 
+func writeIdentityDirectory(t *testing.T, root, leaf *signedPair, intermediates []byte) string {
+	directory := t.TempDir()
+	key, err := x509.MarshalPKCS8PrivateKey(leaf.key)
+	testsupport.RequireNoError(t, err)
+	writeFile(t, directory, security.AuthorityFile, root.encoded)
+	writeFile(t, directory, security.CertificateFile, leaf.encoded, intermediates)
+	writeFile(t, directory, security.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))
+	testsupport.RequireNoError(t, os.Chmod(filepath.Join(directory, security.KeyFile), 0o440))
+	return directory
+}
+
 func TestOutsideAuthorityWithAnIntermediateAndACRL(t *testing.T) {
 	t.Parallel()
 	root := signPair(t, nil, 1, "")
 	intermediate := signPair(t, root, 2, "")
 	writeDirectory := func(serial int64, uri string) string {
-		leaf, directory := signPair(t, intermediate, serial, uri), t.TempDir()
-		key, err := x509.MarshalPKCS8PrivateKey(leaf.key)
-		testsupport.RequireNoError(t, err)
-		writeFile(t, directory, security.AuthorityFile, root.encoded)
-		writeFile(t, directory, security.CertificateFile, leaf.encoded, intermediate.encoded)
-		writeFile(t, directory, security.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))
-		testsupport.RequireNoError(t, os.Chmod(filepath.Join(directory, security.KeyFile), 0o440))
-		return directory
-	}
-	loadDirectory := func(directory string) *security.Credentials {
-		credentials, err := security.Load(directory, eastNodes, eastClients)
-		testsupport.RequireNoError(t, err)
-		return credentials
+		return writeIdentityDirectory(t, root, signPair(t, intermediate, serial, uri), intermediate.encoded)
 	}
 	_, err := security.Load(writeDirectory(3, "spiffe://example.test/client/east/app"), eastClients)
 	requireError(t, err, "has no role")
 	serverDirectory := writeDirectory(4, "cutover:node/east/old")
-	server := loadDirectory(serverDirectory)
+	writeFile(t, serverDirectory, security.AuthorityFile, []byte("# spiffe-domain: example.test\n"), root.encoded)
+	server := loadDirectory(t, serverDirectory)
 	go server.FollowFiles(t.Context(), slog.New(slog.DiscardHandler))
 	address := startEchoServer(t, server)
-	listed := dialEchoServer(t, loadDirectory(writeDirectory(5, "spiffe://example.test/cutover/client/east/app")),
+	listed := dialEchoServer(t, loadDirectory(t, writeDirectory(5, "spiffe://example.test/cutover/client/east/app")),
 		address)
-	other := dialEchoServer(t, loadDirectory(writeDirectory(6, "cutover:client/east/app")), address)
+	other := dialEchoServer(t, loadDirectory(t, writeDirectory(6, "cutover:client/east/app")), address)
 
 	list, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
 		Number: big.NewInt(1), RevokedCertificateEntries: []x509.RevocationListEntry{

@@ -2,6 +2,7 @@ package security
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/asn1"
@@ -9,20 +10,29 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math/big"
 	"os"
 	"path/filepath"
-	"sync/atomic"
+	"strconv"
 	"time"
 )
 
-// revocationList is one version of a RevocationFile. It has no signature to check: whoever can write it can write
-// AuthorityFile.
+// blockCountSetting heads a RevocationFile that cutover certs writes. Only it shows a copy that ends between two blocks.
+const blockCountSetting = "blocks"
+
+// revocationList holds all that a process has read from any RevocationFile, so that no missing or partial file admits
+// a revoked key. It has no signature to check: whoever can write the file can write AuthorityFile. It is immutable.
 type revocationList struct {
-	contents []byte
 	// keys holds SubjectPublicKeyInfo, so that a revocation covers every renewal of a certificate.
 	keys    map[string]bool
 	serials map[issuedSerial]bool
+	// issuers holds those of the CRLs.
+	issuers map[string]bool
+}
+
+func newRevocationList() *revocationList {
+	return &revocationList{keys: map[string]bool{}, serials: map[issuedSerial]bool{}, issuers: map[string]bool{}}
 }
 
 type issuedSerial struct{ issuer, serial string }
@@ -40,43 +50,100 @@ type certificateList struct {
 	}
 }
 
-// readRevocationList returns previous, which may be nil, if the file has not changed. A missing file revokes nothing.
-func readRevocationList(directory string, previous *revocationList) (*revocationList, error) {
-	contents, err := os.ReadFile(filepath.Join(directory, RevocationFile))
+// revocationFile follows the RevocationFile of one directory.
+type revocationFile struct {
+	directory string
+	// contents is nil while the file is missing. err says what is wrong with that version.
+	contents []byte
+	err      error
+	// listed holds the whole blocks of every version.
+	listed *revocationList
+}
+
+// reload adds the whole blocks of the file to f.listed, also if it returns an error.
+func (f *revocationFile) reload() error {
+	contents, err := os.ReadFile(filepath.Join(f.directory, RevocationFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return err
 	}
-	// A copy truncates the file before it writes, and leaves it empty on a full disk.
-	if err == nil && len(contents) == 0 && previous != nil && len(previous.contents) > 0 {
-		return nil, fmt.Errorf("%s has become empty; copy it again, or delete it to revoke nothing", RevocationFile)
+	if f.listed != nil && (contents == nil) == (f.contents == nil) && bytes.Equal(contents, f.contents) {
+		return f.err
 	}
-	if previous != nil && bytes.Equal(contents, previous.contents) {
-		return previous, nil
+	current, earlier := newRevocationList(), cmp.Or(f.listed, newRevocationList())
+	f.contents, f.err = contents, nil
+	if contents != nil {
+		f.err = current.addFile(contents)
 	}
-	list := &revocationList{contents: contents, keys: map[string]bool{}, serials: map[issuedSerial]bool{}}
-	// pem.Decode skips what it cannot read, so the blocks are counted first.
-	rest := bytes.TrimPrefix(contents, []byte("\ufeff"))
-	blockCount := bytes.Count(rest, []byte("-----BEGIN"))
-	if blockCount == 0 && len(bytes.TrimSpace(rest)) > 0 {
-		return nil, fmt.Errorf("%s holds no PEM block; expected certificates or X509 CRLs", RevocationFile)
+	f.listed = earlier.merge(current)
+	// A later CRL of an issuer omits the certificates that have expired.
+	if lostCount := len(f.listed.keys) + len(f.listed.issuers) - len(current.keys) - len(current.issuers); lostCount > 0 &&
+		f.err == nil {
+		f.err = fmt.Errorf("%s lacks %d certificates or CRLs that it had, which stay revoked until the process restarts",
+			RevocationFile, lostCount)
 	}
-	for index := range blockCount {
-		var block *pem.Block
-		block, rest = pem.Decode(rest)
-		if block == nil {
-			return nil, fmt.Errorf("%s has %d PEM blocks, of which only %d are whole", RevocationFile, blockCount,
-				index)
+	return f.err
+}
+
+// merge returns l itself if other adds nothing.
+func (l *revocationList) merge(other *revocationList) *revocationList {
+	merged := &revocationList{keys: maps.Clone(l.keys), serials: maps.Clone(l.serials), issuers: maps.Clone(l.issuers)}
+	maps.Copy(merged.keys, other.keys)
+	maps.Copy(merged.serials, other.serials)
+	maps.Copy(merged.issuers, other.issuers)
+	if len(merged.keys) == len(l.keys) && len(merged.serials) == len(l.serials) && len(merged.issuers) == len(l.issuers) {
+		return l
+	}
+	return merged
+}
+
+// SetBlockCount returns the contents of a RevocationFile with a first line that counts its blocks.
+func SetBlockCount(contents []byte) []byte {
+	prefix := "# " + blockCountSetting + ":"
+	counted := fmt.Appendf(nil, "%s %d\n", prefix, bytes.Count(contents, []byte(blockStart)))
+	for line := range bytes.Lines(bytes.TrimPrefix(contents, []byte(byteOrderMark))) {
+		if !bytes.HasPrefix(line, []byte(prefix)) {
+			counted = append(counted, line...)
 		}
-		if err := list.addBlock(block); err != nil {
-			return nil, fmt.Errorf("%s, block %d: %w", RevocationFile, index+1, err)
+	}
+	return counted
+}
+
+// CheckRevocationFile returns an error unless contents is a whole RevocationFile.
+func CheckRevocationFile(contents []byte) error { return newRevocationList().addFile(contents) }
+
+// addFile adds every valid block, and returns an error unless contents is a whole RevocationFile.
+func (l *revocationList) addFile(contents []byte) error {
+	blocks, err := decodeBlocks(RevocationFile, contents)
+	expectedCount := 0
+	// Concatenated files have a count each.
+	for _, value := range listSettings(contents, blockCountSetting) {
+		count, countErr := strconv.Atoi(value)
+		if countErr != nil || count < 0 {
+			err = cmp.Or(err, fmt.Errorf("%s has the block count %.20q, expected a number", RevocationFile, value))
+		}
+		expectedCount += count
+	}
+	switch {
+	case string(bytes.TrimSpace(contents)) == "# "+blockCountSetting+": 0":
+		return nil
+	case len(blocks) == 0:
+		return fmt.Errorf("%w; copy it again, or to revoke nothing delete it or write the line \"# %s: 0\"", err,
+			blockCountSetting)
+	case len(blocks) < expectedCount:
+		err = cmp.Or(err, fmt.Errorf("%s has %d PEM blocks, and its line \"# %s:\" counts %d; copy it again",
+			RevocationFile, len(blocks), blockCountSetting, expectedCount))
+	}
+	for index, block := range blocks {
+		if blockErr := l.addBlock(block); blockErr != nil {
+			err = cmp.Or(err, fmt.Errorf("%s, block %d: %w", RevocationFile, index+1, blockErr))
 		}
 	}
-	return list, nil
+	return err
 }
 
 func (l *revocationList) addBlock(block *pem.Block) error {
 	switch block.Type {
-	case "CERTIFICATE":
+	case certificateBlock:
 		certificate, err := x509.ParseCertificate(block.Bytes)
 		if err != nil {
 			return err
@@ -87,6 +154,7 @@ func (l *revocationList) addBlock(block *pem.Block) error {
 		if _, err := asn1.Unmarshal(block.Bytes, &parsed); err != nil {
 			return err
 		}
+		l.issuers[string(parsed.Signed.Issuer.FullBytes)] = true
 		for _, entry := range parsed.Signed.Entries {
 			l.serials[issuedSerial{string(parsed.Signed.Issuer.FullBytes), entry.SerialNumber.String()}] = true
 		}
@@ -105,24 +173,4 @@ func (l *revocationList) checkChain(verified chain) error {
 		}
 	}
 	return nil
-}
-
-// verifiedPeer is the other end of an established connection.
-type verifiedPeer struct {
-	chain chain
-	// checkedList is the latest list that was found not to revoke chain.
-	checkedList atomic.Pointer[revocationList]
-}
-
-// checkRevocation costs one comparison unless the list of own has changed.
-func (p *verifiedPeer) checkRevocation(own *Credentials) error {
-	list := own.revoked.Load()
-	if list == p.checkedList.Load() {
-		return nil
-	}
-	err := list.checkChain(p.chain)
-	if err == nil {
-		p.checkedList.Store(list)
-	}
-	return err
 }

@@ -18,8 +18,14 @@ func (c chain) getValidity() Validity {
 	return Validity{Identity: identity, Start: first.NotBefore, End: first.NotAfter}
 }
 
-// GetValidity describes the process's own certificate.
-func (c *Credentials) GetValidity() Validity { return c.keys.Load().chain.getValidity() }
+// GetValidity describes the process's own certificate, or an inherited one that expires sooner.
+func (c *Credentials) GetValidity() Validity {
+	own, shown := c.keys.Load().chain.getValidity(), c.getServerKeys().chain.getValidity()
+	if shown.End.Before(own.End) {
+		return shown
+	}
+	return own
+}
 
 // ListValidities describes the process's own certificate and those of its recent peers, in order of expiry.
 // It returns nil for nil.

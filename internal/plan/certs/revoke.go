@@ -2,12 +2,14 @@ package certs
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/zorvanne/cutover/internal/consensus/disk"
 	"github.com/zorvanne/cutover/internal/network/security"
@@ -59,22 +61,27 @@ func addRevocations(directory string, added []byte) error {
 	if err != nil {
 		return err
 	}
-	combined := existing
+	combined := slices.Clip(existing)
 	for block, rest := pem.Decode(added); block != nil; block, rest = pem.Decode(rest) {
 		if encoded := pem.EncodeToMemory(block); !bytes.Contains(combined, encoded) {
 			combined = append(append(combined, '\n'), encoded...)
 		}
 	}
-	if len(combined) == len(existing) {
+	counted := security.SetBlockCount(combined)
+	if combined == nil || bytes.Equal(counted, existing) {
 		return nil
 	}
-	return writeFile(filepath.Join(directory, security.RevocationFile), combined, os.Rename)
+	return writeFile(filepath.Join(directory, security.RevocationFile), counted, os.Rename)
 }
 
+// readRevocations refuses a partial list, which a new count of its blocks would make look whole.
 func readRevocations(directory string) ([]byte, error) {
 	contents, err := os.ReadFile(filepath.Join(directory, security.RevocationFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	return contents, err
+	if err = cmp.Or(err, security.CheckRevocationFile(contents)); err != nil {
+		return nil, fmt.Errorf("directory %s: %w", directory, err)
+	}
+	return contents, nil
 }

@@ -93,6 +93,11 @@ func (s *Server) AdmitClient(peer Peer) error {
 	if err := peer.checkPermission(mux.MethodDo); err != nil {
 		return err
 	}
+	// A gateway admits these roles only for their polls of an address that was a node's. After this code they try another.
+	if role := peer.Identity.Role; s.backend.Proxy != nil && (role == security.RoleGateway || role == security.RoleBridge) {
+		return kv.NewError(kv.CodeUnavailable, "this address leads to a gateway, which shows %s only its status",
+			peer.Identity)
+	}
 	if s.clientCount.Add(1) > s.maxClientCount {
 		s.ReleaseClient()
 		s.logRefusal()

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -59,5 +60,20 @@ func TestStandbyConnectionsLeaveRoomForClients(t *testing.T) {
 			t.Errorf("%+v: the error is %v, after %d evictions", test, err, proxy.evictionCount)
 		}
 		server.Close()
+	}
+}
+
+func TestGatewayServesNoSessionOfABridgeOrGateway(t *testing.T) {
+	gateway, node := NewServer(codec.V1, Backend{Proxy: &evictionCounter{}}), NewServer(codec.V1, Backend{})
+	for role, isServed := range map[security.Role]bool{
+		security.RoleClient: true, security.RoleNode: true, security.RoleBridge: false, security.RoleGateway: false,
+	} {
+		peer := Peer{Identity: security.Identity{Role: role, Site: "east", Name: "name"}}
+		if err := gateway.AdmitClient(peer); (err == nil) != isServed {
+			t.Errorf("a gateway answered role %s with %v, expected admission: %t", role, err, isServed)
+		}
+		if err := node.AdmitClient(peer); err != nil {
+			t.Errorf("a node refused role %s: %v", role, err)
+		}
 	}
 }
