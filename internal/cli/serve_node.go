@@ -155,7 +155,7 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 	measured := measuredNode{node, latency}
 	var etcdClients etcdconn.Table
 	backend := wireserver.Backend{
-		Service: measured, Endpoint: node, GetRequiredVersion: diskStore.GetRequiredVersion,
+		Service: measured, Endpoint: node, GetRequiredVersion: diskStore.GetRequiredVersion, HasLink: node.HasLink,
 		OlderGatewayCount: &node.OlderGatewayCount,
 		EtcdClients:       &etcdClients, Logger: logger,
 		Status: func(request *replication.StatusRequest) *replication.Status {

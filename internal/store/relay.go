@@ -242,7 +242,7 @@ func (n *Node) Confirm(ctx context.Context, _ *replication.Empty) (*replication.
 	confirmation := v.GetConfirmation()
 	confirmation.Cluster, confirmation.Instance = v.Name, n.GetInstance()
 	confirmation.MaxDatabaseBytes = n.config.Space.getOwnLimit()
-	confirmation.SupportedVersion = n.raft.GetSupportedVersion()
+	confirmation.SupportedVersion = n.getSupportedVersion(v)
 	if staged := n.seed.getProgress(); staged.SeedID == confirmation.SeedID {
 		confirmation.StagedChunkCount = staged.Next.ChunkIndex
 	}

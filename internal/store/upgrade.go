@@ -21,9 +21,9 @@ const (
 	minSupportedRounds = 4
 )
 
-// A cluster without a link knows no bridge, but an older one would exit at the upgrade, and with it its gateway. So a
-// node that serves such a gateway logs an Upgrade to the version in use, which any build applies without effect. It
-// holds the version for versionHoldDuration.
+// A cluster knows no dedicated gateway, and without a link no bridge, but an older one would exit at the upgrade. So a
+// node of either cluster that serves such a gateway logs an Upgrade to the version in use, which any build applies
+// without effect. It holds the version for versionHoldDuration.
 const versionHoldDuration = 3 * time.Second
 
 func (n *Node) recordVersionHolds(commands []state.Command, current version.Number) {
@@ -33,6 +33,18 @@ func (n *Node) recordVersionHolds(commands []state.Command, current version.Numb
 		}
 	}
 }
+
+// getSupportedVersion returns the lowest version among the builds of this cluster's nodes and their gateways, or 0.
+func (n *Node) getSupportedVersion(v *view) version.Number {
+	supported := n.raft.GetSupportedVersion()
+	if heldAt := n.versionHeldAt.Load(); heldAt != nil && time.Since(*heldAt) < versionHoldDuration {
+		return min(supported, v.Control.GetFeatureVersion())
+	}
+	return supported
+}
+
+// HasLink reports whether this cluster is, or has been left as, one side of a migration between v1 and v2.
+func (n *Node) HasLink() bool { return n.current.Load().Control.Link.State != replication.LinkNone }
 
 // runUpgrades makes the primary's leader raise the feature version once every party's build supports a higher one.
 func (n *Node) runUpgrades(ctx context.Context) {
@@ -45,7 +57,8 @@ func (n *Node) runUpgrades(ctx context.Context) {
 			supportedRoundCount = 0
 		}
 		switch {
-		case current >= version.Current || !v.IsPrimary():
+		case current >= version.Current || !v.IsReady():
+		case v.Control.IsOutdated() && !v.IsPrimary():
 		case v.Control.IsOutdated():
 			// Every process that this build talks to supports it.
 			n.proposeVersion(ctx, v, version.Oldest)
@@ -58,14 +71,13 @@ func (n *Node) runUpgrades(ctx context.Context) {
 }
 
 func (n *Node) raiseFeatureVersion(ctx context.Context) {
-	v, supported := n.current.Load(), n.raft.GetSupportedVersion()
+	v := n.current.Load()
+	supported := n.getSupportedVersion(v)
 	if supported <= v.Control.GetFeatureVersion() || !v.IsPrimary() {
 		return
 	}
 	if v.Control.Link.State != replication.LinkNone {
 		supported = min(supported, n.relays.getSupportedVersion(ctx, &v.Control.Link))
-	} else if heldAt := n.versionHeldAt.Load(); heldAt != nil && time.Since(*heldAt) < versionHoldDuration {
-		return
 	}
 	if supported > v.Control.GetFeatureVersion() {
 		n.proposeVersion(ctx, v, supported)

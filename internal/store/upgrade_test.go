@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -45,4 +47,43 @@ func TestInitWaitsForEveryNode(t *testing.T) {
 	if _, err := cluster.Initialize(ctx, c.address, network.DialTCP); err == nil {
 		t.Fatal("init succeeded without node 0, expected a timeout")
 	}
+}
+
+func TestOlderGatewayOnAnyNodeHoldsTheVersionOfAMigration(t *testing.T) {
+	t.Parallel()
+	s := &testSite{
+		t: t, source: startCluster(t, "source", codec.V1, true), target: startCluster(t, "target", codec.V2, true),
+	}
+	addGateways := func(count int64, nodes ...*testNode) {
+		for _, node := range nodes {
+			node.OlderGatewayCount.Add(count)
+		}
+	}
+	addGateways(1, s.source.nodes...)
+	testsupport.RequireNoError(t, s.source.nodes[0].InitializeAtVersion(s.source.newContext(), version.Current-1))
+	for _, node := range s.source.nodes {
+		testsupport.WaitUntil(t, testTimeout, "the node has the keyspace", node.isReady)
+	}
+	s.configuration.Epoch = 1
+	s.startBridge()
+	s.seed()
+	getVersion := func() version.Number { return s.source.nodes[0].GetView().Control.GetFeatureVersion() }
+	previous := s.source.nodes
+	for _, c := range []*testCluster{s.source, s.target} {
+		followers := slices.DeleteFunc(slices.Clone(c.nodes), func(node *testNode) bool {
+			status, err := node.GetStatus(c.newContext(), &replication.StatusRequest{})
+			return err != nil || status.IsLeader
+		})
+		addGateways(1, followers...)
+		addGateways(-1, previous...)
+		previous = followers
+		// The earlier nodes' holds end after 3 s.
+		time.Sleep(4 * time.Second)
+		if actual := getVersion(); actual != version.Current-1 {
+			t.Fatalf("with an older gateway on cluster %s the version is %d, expected %d", c.name, actual,
+				version.Current-1)
+		}
+	}
+	addGateways(-1, previous...)
+	testsupport.WaitUntil(t, testTimeout, "the version rises", func() bool { return getVersion() == version.Current })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/network/socket"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/internal/wire/wireserver"
@@ -73,6 +74,21 @@ func TestOlderBridgeLosesItsOpenConnection(t *testing.T) {
 		_, err = client.Confirm(newContext(t), nil)
 		requireErrorText(t, err, "the calling bridge supports only feature version")
 	})
+}
+
+func TestOlderBridgeReplaysEtcdOnAClusterWithoutALink(t *testing.T) {
+	var hasLink atomic.Bool
+	server := startServer(t, codec.V2, wireserver.Backend{
+		Endpoint: newHoldingEndpoint(nil), HasLink: hasLink.Load,
+		GetRequiredVersion: func() version.Number { return version.Current + 1 },
+	})
+	client := newEndpointClient(t, codec.V2, server.address, nil)
+	request := &replication.ForwardRequest{Request: &kv.Request{Revoke: &kv.RevokeRequest{ID: 1}}}
+	_, err := client.Forward(newContext(t), request)
+	testsupport.RequireNoError(t, err)
+	hasLink.Store(true)
+	_, err = client.Forward(newContext(t), request)
+	requireErrorText(t, err, "the calling bridge supports only feature version")
 }
 
 func TestSessionOfFirstReleaseIsRefused(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire"
@@ -27,9 +28,17 @@ const freezeMemberID = 0x6375746f766572
 func (c *Client) Freeze(ctx context.Context, standby protocol.State) error {
 	return c.callMember(ctx, func(ctx context.Context, selected *member) error {
 		if c.v2Nodes != nil {
+			own, err := c.v2Nodes[selected.address].readStatus(ctx)
+			if err != nil {
+				return err
+			}
+			if used := own.Control.GetFeatureVersion(); used < version.Version5 {
+				return fmt.Errorf("%w: cluster %s is at feature version %d, expected %d; upgrade all its nodes",
+					protocol.ErrRefused, own.Cluster, used, version.Version5)
+			}
 			endpoint := wire.NewEndpointClient(codec.V2, selected.address, c.dialAsOperator)
 			defer endpoint.Close()
-			_, err := endpoint.Execute(ctx, &replication.Command{Freeze: kv.KeyspaceID(standby.ClusterID)})
+			_, err = endpoint.Execute(ctx, &replication.Command{Freeze: kv.KeyspaceID(standby.ClusterID)})
 			return err
 		}
 		// An alarm has no condition. On a connection that is never replaced, it reaches only the process that was read.

@@ -35,6 +35,8 @@ type Backend struct {
 	Status muxserver.StatusFunc
 	// GetRequiredVersion returns the lowest version of a build that may carry the cluster's changes and requests.
 	GetRequiredVersion func() version.Number
+	// HasLink, if set, reports whether a bridge can pass on the requests of another cluster.
+	HasLink func() bool
 	// OlderGatewayCount counts the open sessions of gateways with an older build.
 	OlderGatewayCount *atomic.Int64
 	// Logger gets the refusals at the limit of client connections, and the evictions.
@@ -50,7 +52,8 @@ func Serve(ctx context.Context, format codec.Format, listener net.Listener, back
 		Service: backend.Service, Endpoint: backend.Endpoint, Relay: backend.Relay, Status: backend.Status,
 		Logger: backend.Logger, Budgets: backend.Budgets,
 		GetRequiredVersion: backend.GetRequiredVersion, OlderGatewayCount: backend.OlderGatewayCount,
-		Proxy: backend.Proxy,
+		HasLink: backend.HasLink,
+		Proxy:   backend.Proxy,
 	})
 	defer server.Close()
 	switch format {

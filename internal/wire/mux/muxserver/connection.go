@@ -126,8 +126,12 @@ func (c *connection) getMessageLimit(header mux.Header) (uint64, error) {
 }
 
 // checkBridgeVersion refuses an older bridge, which would drop the fields that it does not know from what it passes on.
-// Clients, orchestrators and operators pass nothing on.
+// Clients, orchestrators and operators pass nothing on, and nor does a bridge that replays etcd's revisions.
 func (c *connection) checkBridgeVersion(method mux.Method) error {
+	isForward := method == mux.MethodForward || method == mux.MethodForwardWrites
+	if hasLink := c.server.backend.HasLink; isForward && hasLink != nil && !hasLink() {
+		return nil
+	}
 	switch method {
 	case mux.MethodForward, mux.MethodForwardRenew, mux.MethodForwardWrites, mux.MethodConfirm, mux.MethodReadChanges,
 		mux.MethodApplyChanges, mux.MethodAcknowledge, mux.MethodReadSeed, mux.MethodStageSeed:

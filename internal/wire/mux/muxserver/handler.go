@@ -23,6 +23,8 @@ type Backend struct {
 	Status StatusFunc
 	// GetRequiredVersion returns the lowest version of a build that may carry the cluster's changes and requests.
 	GetRequiredVersion func() version.Number
+	// HasLink, if set, reports whether a bridge can pass on the requests of another cluster.
+	HasLink func() bool
 	// OlderGatewayCount counts the open sessions of gateways with an older build.
 	OlderGatewayCount *atomic.Int64
 	// Logger gets the refusals at the limit of client connections, and the evictions.
