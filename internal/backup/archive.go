@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"slices"
+	"sort"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/snapshot"
@@ -56,6 +56,8 @@ type Archive struct {
 	reader *snapshot.Reader
 	leases []replication.Lease
 	gaps   []replication.Gap
+	// incompleteRevision is that of replication.RestoreRecord.
+	incompleteRevision kv.Revision
 	// events is ordered by key, and then as in the file.
 	events []indexedEvent
 	keys   []byte
@@ -175,7 +177,11 @@ func (a *Archive) readLeases() error {
 func (a *Archive) getHistoryLowerBound() kv.Revision { return max(1, a.Compaction-1) }
 
 func (a *Archive) readEvents() error {
-	a.Revision = a.getHistoryLowerBound()
+	a.Revision, a.incompleteRevision = a.getHistoryLowerBound(), a.header.Control.Restore.IncompleteRevision
+	if a.reader.Metadata == nil && !a.reader.HasStorageVersion {
+		// Before 3.4.34 and 3.5.16 a compaction discards the deletes of its own revision. The file names no such version.
+		a.incompleteRevision = a.Compaction
+	}
 	err := a.reader.ScanEvents(func(event *kv.Event, location snapshot.Location) error {
 		pair := &event.KV
 		if size := len(pair.Key) + len(pair.Value); size > kv.MaxRequestBytes {
@@ -207,22 +213,22 @@ func (a *Archive) readEvents() error {
 
 // skipTo records that the revisions after a.Revision and through revision have no event.
 func (a *Archive) skipTo(revision kv.Revision) error {
-	if revision <= a.Revision {
-		return nil
-	}
-	if len(a.gaps) == maxGapCount {
-		return fmt.Errorf("its revisions have over %d gaps; compact the history and save another", maxGapCount)
-	}
-	gap := replication.Gap{From: a.Revision, To: revision}
-	// The cluster's own gap may begin before the history lower bound, and tells which revisions are uncertain.
-	stated := a.header.Gaps[:min(len(a.header.Gaps), maxGapCount)]
-	if index := slices.IndexFunc(stated, func(other replication.Gap) bool { return other.To > gap.From }); index >= 0 {
-		gap.FirstUncertain = stated[index].FirstUncertain
-		if gap.From == a.getHistoryLowerBound() {
-			gap.From = min(gap.From, stated[index].From)
+	for stated := a.header.Gaps; a.Revision < revision; {
+		if len(a.gaps) == maxGapCount {
+			return fmt.Errorf("its revisions have over %d gaps; compact the history and save another", maxGapCount)
 		}
+		gap := replication.Gap{From: a.Revision, To: revision}
+		// The cluster's own gap tells which revisions are uncertain, and its end is a valid revision even if the next
+		// gap begins there. It may begin before the history lower bound.
+		if index := sort.Search(len(stated), func(i int) bool { return stated[i].To > gap.From }); index < len(stated) {
+			gap.FirstUncertain = stated[index].FirstUncertain
+			if gap.From == a.getHistoryLowerBound() {
+				gap.From = min(gap.From, stated[index].From)
+			}
+			gap.To = min(gap.To, stated[index].To)
+		}
+		a.gaps, a.Revision = append(a.gaps, gap), gap.To
 	}
-	a.gaps, a.Revision = append(a.gaps, gap), revision
 	return nil
 }
 

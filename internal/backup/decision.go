@@ -13,6 +13,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -21,6 +22,8 @@ const (
 	maxClockSpread = 5 * time.Second
 	// minBumpLength separates the revisions of a restore from those of its backup, even if no time has passed.
 	minBumpLength = 1 << 16
+	// reportedRevisionMargin exceeds the revisions of a second, by which a running party's report may be behind.
+	reportedRevisionMargin = 1_000_000
 )
 
 // errNoAnswer marks a refusal that may end by itself, as a cluster forms.
@@ -35,8 +38,12 @@ type Options struct {
 	// with its data again.
 	Other            kv.ClusterName
 	IsOtherDestroyed bool
-	// RecordedEpoch is the orchestrator's, or 0.
-	RecordedEpoch replication.Epoch
+	// IsSoleCluster states that no cluster outside the plan will run again.
+	IsSoleCluster bool
+	// Keyspace is the plan's pin, or 0.
+	Keyspace kv.KeyspaceID
+	// Reports are those of the parties other than the backup and the two clusters.
+	Reports []Report
 	// IsImport states that nothing was written after the backup.
 	IsImport bool
 	// LongestTTL bounds the TTL of every lease of the lost history. 0 means replication.DefaultLongestTTL.
@@ -53,12 +60,20 @@ type observation struct {
 
 // decideRestore returns the new primary's state, or the reason for a refusal.
 func decideRestore(a *Archive, options *Options, seen observation) (*decision, error) {
+	if options.Keyspace != 0 && a.Keyspace != 0 && a.Keyspace != options.Keyspace {
+		return nil, fmt.Errorf("the backup holds keyspace %d, but the plan pins keyspace %d; check the file, or "+
+			"change the pin in the plan and in every client", a.Keyspace, options.Keyspace)
+	}
 	own, err := checkEmpty(seen.own, options.Cluster)
 	if err != nil {
 		return nil, err
 	}
 	other, err := checkOther(a, options, seen.other)
 	if err != nil {
+		return nil, err
+	}
+	reports := listReports(a, options, other)
+	if err := checkPlanIsCurrent(a, options, seen.own, reports); err != nil {
 		return nil, err
 	}
 	now, err := getAgreedTime(seen.now, seen.own)
@@ -76,14 +91,17 @@ func decideRestore(a *Archive, options *Options, seen observation) (*decision, e
 	if options.IsTarget {
 		parity = 1
 	}
-	highestEpoch := max(a.Epoch, a.header.Control.LaterEpoch, other.Control.Configuration.Epoch,
-		other.Control.LaterEpoch, options.RecordedEpoch)
+	highestEpoch, highestRevision := a.Epoch, kv.Revision(0)
+	for _, report := range reports {
+		highestEpoch = max(highestEpoch, report.Control.Configuration.Epoch, report.Control.LaterEpoch)
+		highestRevision = max(highestRevision, report.Revision)
+	}
 	chosen := &decision{
 		configuration: replication.Configuration{
 			Epoch: replication.GetOverrideEpoch(now, highestEpoch, parity), Primary: own.Cluster,
 		},
 		keyspace: cmp.Or(a.Keyspace, kv.KeyspaceID(1+rand.Uint64N(math.MaxUint64))),
-		seedID: 1 + max(replication.SeedID(now.UnixMilli()), own.Control.Link.SeedID, other.Control.Link.SeedID,
+		seedID: max(replication.SeedID(now.UnixMilli()), own.Control.Link.SeedID, other.Control.Link.SeedID,
 			a.header.Control.Link.SeedID),
 		record: replication.RestoreRecord{
 			UnixMicroseconds: now.UnixMicro(), BackupRevision: a.Revision, IsImport: options.IsImport,
@@ -92,15 +110,31 @@ func decideRestore(a *Archive, options *Options, seen observation) (*decision, e
 	if !takenAt.IsZero() {
 		chosen.record.BackupUnixMicroseconds = takenAt.UnixMicro()
 	}
-	if options.IsImport {
+	chosen.completeAt = seen.now.Add(replication.GetEpochDelay(now, chosen.configuration.Epoch))
+	if !options.IsImport {
+		if chosen.longestTTL, err = getLongestTTL(a, options.LongestTTL); err != nil {
+			return nil, err
+		}
+	} else if a.Keyspace == 0 {
+		// Stock etcd takes no revision without a write. A cluster of this store does, with each revision bump.
 		return chosen, nil
 	}
-	if chosen.longestTTL, err = getLongestTTL(a, options.LongestTTL); err != nil {
-		return nil, err
-	}
-	chosen.bump, err = getBump(a.Revision, takenAt, now)
-	chosen.bump = max(chosen.bump, other.Position.Revision+minBumpLength)
+	chosen.bump, err = getBump(a.Revision, getBumpOrigin(a, options.BackupTime, now), now)
+	chosen.bump = max(chosen.bump, highestRevision+reportedRevisionMargin)
 	return chosen, err
+}
+
+// getBumpOrigin returns the takenAt of getBump. A stated time that is too early would move the revisions ahead of the
+// clock, where no later restore outranks them, so it counts only if nothing else can date the backup's revision.
+func getBumpOrigin(a *Archive, stated, now time.Time) time.Time {
+	isRecorded := !a.TakenAt.IsZero() && !a.TakenAt.After(now)
+	switch {
+	case isRecorded && stated.Before(a.TakenAt):
+		return a.TakenAt
+	case !isRecorded && a.Revision <= kv.Revision(now.UnixMicro()):
+		return time.Time{}
+	}
+	return stated
 }
 
 // getBump returns a revision above all those of the history that continued from revision at takenAt, which may be
@@ -129,7 +163,7 @@ func getLongestTTL(a *Archive, stated time.Duration) (time.Duration, error) {
 				"that any client uses, at least %ds",
 				a.LongestTTLSeconds, longestTTL, a.LongestTTLSeconds)
 	}
-	return longestTTL, nil
+	return max(longestTTL, lease.MinTTLSeconds*time.Second), nil
 }
 
 // getAgreedTime returns the latest of the clocks of this process and of the nodes, all of which have answered.

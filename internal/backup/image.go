@@ -22,10 +22,14 @@ const leasesPerChunk = 16 << 10
 type decision struct {
 	configuration replication.Configuration
 	keyspace      kv.KeyspaceID
-	seedID        replication.SeedID
-	record        replication.RestoreRecord
-	// bump is above every revision of the lost history. It and longestTTL are 0 in an import.
-	bump       kv.Revision
+	// seedID is the highest that is known to be used. Restore begins with a later one.
+	seedID replication.SeedID
+	record replication.RestoreRecord
+	// completeAt is when this process's clock shows that every later restore gets a higher epoch.
+	completeAt time.Time
+	// bump is above every revision that the keyspace has reached. It is 0 in an import from stock etcd.
+	bump kv.Revision
+	// longestTTL is 0 in an import.
 	longestTTL time.Duration
 }
 
@@ -67,6 +71,8 @@ func newImage(a *Archive, chosen *decision) (*image, error) {
 	return i, i.dropHistory(chosen.longestTTL)
 }
 
+func (i *image) getSeedID() replication.SeedID { return i.header.Control.Link.SeedID }
+
 // keepHistory completes the image of an import.
 func (i *image) keepHistory() {
 	a, header := i.archive, &i.header
@@ -75,6 +81,11 @@ func (i *image) keepHistory() {
 	if a.Keyspace != 0 {
 		// The backup has no recorded replies, so a write that was sent before its position may have been executed.
 		header.WriterHorizon, header.WriterHorizonSequence = a.Revision, max(1, a.header.Position.Sequence)
+	}
+	header.Control.Restore.IncompleteRevision = a.incompleteRevision
+	if i.bump != 0 {
+		header.Gaps = append(slices.Clip(header.Gaps), replication.Gap{From: a.Revision, To: i.bump})
+		header.Position.Revision = i.bump
 	}
 	table := lease.NewTable(header.LeaseClock)
 	for _, stored := range a.leases {
@@ -125,7 +136,7 @@ func (i *image) dropHistory(longestTTL time.Duration) error {
 	header.Gaps = []replication.Gap{{From: lowerBound, To: lowerBound + 1}}
 	header.WriterHorizon = lowerBound
 	lockDelayEnd := lease.NewTable(header.LeaseClock).GetDeadlineAfter(replication.GetLockDelay(longestTTL))
-	header.Control.LockDelayEnd = max(header.Control.LockDelayEnd, lockDelayEnd)
+	header.Control.LockDelayEnd, header.Control.LockDelayTTL = max(header.Control.LockDelayEnd, lockDelayEnd), longestTTL
 	return nil
 }
 

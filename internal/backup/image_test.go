@@ -70,16 +70,71 @@ func TestStockSnapshotsAreImportedAndRestored(t *testing.T) {
 	}
 }
 
-func TestBumpsSurviveBackupAndImport(t *testing.T) {
-	machine := loadMachine(t, "../base/snapshot/testdata/etcd-3.7.db", Options{IsImport: true})
-	const bump = 1 << 51
-	machine.Apply(&state.Command{Restart: &state.RestartCommand{FirstUncertain: 9}, UnixMicroseconds: bump})
+// saveMachine returns the path of a backup of machine.
+func saveMachine(t *testing.T, machine *state.Machine) string {
+	t.Helper()
 	path := filepath.Join(t.TempDir(), "site.db")
 	_, err := Save(path, func(output io.Writer) error {
 		return machine.Capture().WriteBackup(output, replication.BackupMetadata{Cluster: "old"}, t.Context().Err)
 	})
 	testsupport.RequireNoError(t, err)
-	imported := loadMachine(t, path, Options{IsImport: true})
+	return path
+}
+
+func TestImportKeepsTheRevisionBetweenTwoBumps(t *testing.T) {
+	machine := loadMachine(t, "../base/snapshot/testdata/etcd-3.7.db", Options{IsImport: true})
+	const firstBump, secondBump = 1 << 40, 1 << 41
+	machine.Apply(&state.Command{Restart: &state.RestartCommand{}, UnixMicroseconds: firstBump})
+	machine.Apply(&state.Command{Restart: &state.RestartCommand{}, UnixMicroseconds: secondBump})
+	imported := loadMachine(t, saveMachine(t, machine), Options{IsImport: true})
+	for revision, expected := range map[kv.Revision]error{
+		firstBump - 1: kv.ErrCompacted, firstBump: nil, firstBump + 1: kv.ErrCompacted, secondBump: nil,
+	} {
+		if _, err := listKeys(imported, revision); !errors.Is(err, expected) {
+			t.Errorf("a read at revision %d got %v, expected %v", revision, err, expected)
+		}
+	}
+}
+
+// A restart or a forced rollback after the backup is no write, but clients have seen its revision.
+func TestImportOutranksABumpAfterTheBackup(t *testing.T) {
+	machine := loadMachine(t, "../base/snapshot/testdata/etcd-3.7.db", Options{IsImport: true})
+	saved, lostBump := machine.GetView(state.PeerState{}).Position.Revision, kv.Revision(testTime.UnixMicro()-1)
+	imported := loadMachine(t, saveMachine(t, machine), Options{IsImport: true})
+	for revision, expected := range map[kv.Revision]error{saved: nil, lostBump: kv.ErrCompacted} {
+		if _, err := listKeys(imported, revision); !errors.Is(err, expected) {
+			t.Errorf("a read at revision %d got %v, expected %v", revision, err, expected)
+		}
+	}
+}
+
+func TestImportRefusesAWatchOfARevisionThatMayLackItsDeletes(t *testing.T) {
+	const compaction = 5
+	for version, expected := range map[string]kv.Revision{
+		"3.4": compaction + 1, "3.5": compaction + 1, "3.6": compaction, "3.7": compaction,
+	} {
+		imported := loadMachine(t, "../base/snapshot/testdata/etcd-"+version+".db", Options{IsImport: true})
+		importedAgain := loadMachine(t, saveMachine(t, imported), Options{IsImport: true})
+		for _, machine := range []*state.Machine{imported, importedAgain} {
+			if actual := machine.GetView(state.PeerState{}).GetFirstWatchableRevision(); actual != expected {
+				t.Errorf("etcd %s: a watch may start at revision %d, expected %d", version, actual, expected)
+			}
+		}
+	}
+}
+
+func TestSnapshotOfAClusterWithABumpedRevisionIsImported(t *testing.T) {
+	imported := loadMachine(t, "../base/snapshot/testdata/etcd-3.7-bumped.db", Options{IsImport: true})
+	if actual, err := listKeys(imported, 0); actual != "after@1000000003 before@2 " {
+		t.Errorf("keys are %q with error %v, expected one from either side of the bump", actual, err)
+	}
+}
+
+func TestBumpsSurviveBackupAndImport(t *testing.T) {
+	machine := loadMachine(t, "../base/snapshot/testdata/etcd-3.7.db", Options{IsImport: true})
+	const bump = 1 << 51
+	machine.Apply(&state.Command{Restart: &state.RestartCommand{FirstUncertain: 9}, UnixMicroseconds: bump})
+	imported := loadMachine(t, saveMachine(t, machine), Options{IsImport: true})
 	for revision, expected := range map[kv.Revision]error{
 		4: kv.ErrCompacted, 8: nil, 9: kv.ErrCompacted, 10: kv.ErrCompacted, bump: nil,
 	} {

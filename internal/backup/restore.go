@@ -27,6 +27,8 @@ const (
 // ErrRefused is matched by an error of Restore after which no cluster has changed.
 var ErrRefused = errors.New("nothing changed")
 
+var errReplaced = errors.New("it has restarted, or another restore has begun")
+
 // Site is the clusters of a restore. Both clients must be running, and have polled every node. Other may have no nodes.
 type Site struct {
 	Own, Other *cluster.Client
@@ -68,7 +70,9 @@ func Restore(ctx context.Context, a *Archive, options Options, site Site) (*repl
 	}
 	first := site.Own.GetArchiver(0)
 	err = repeatWhile(ctx, kv.ErrUnavailable, site.AnswerTimeout, func() error {
-		_, err := executeStep(ctx, first, replication.RestoreRequest{Begin: chosen.seedID})
+		// The log grants an id once, so an attempt whose outcome is unknown has used its id up.
+		state.header.Control.Link.SeedID++
+		_, err := executeStep(ctx, first, replication.RestoreRequest{Begin: state.getSeedID()})
 		return err
 	})
 	if err != nil {
@@ -77,13 +81,16 @@ func Restore(ctx context.Context, a *Archive, options Options, site Site) (*repl
 	if err := stageImage(ctx, state, site); err != nil {
 		return nil, err
 	}
+	if !wakeup.Sleep(ctx, time.Until(chosen.completeAt)) {
+		return nil, ctx.Err()
+	}
 	err = repeatWhile(ctx, errNoAnswer, site.AnswerTimeout, func() error {
 		return fenceOther(ctx, a, &options, site.Other, chosen.configuration.Epoch)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return executeStep(ctx, first, replication.RestoreRequest{Complete: chosen.seedID})
+	return executeStep(ctx, first, replication.RestoreRequest{Complete: state.getSeedID()})
 }
 
 func executeStep(
@@ -113,8 +120,7 @@ func stageImage(ctx context.Context, state *image, site Site) error {
 		queue := make(chan *replication.SeedChunk, queuedChunkCount)
 		queues = append(queues, queue)
 		group.Go(func() error {
-			if err := stageOnNode(ctx, site.Own.GetArchiver(index), state.header.Control.Link.SeedID,
-				queue); err != nil {
+			if err := stageOnNode(ctx, site.Own, index, state.getSeedID(), queue); err != nil {
 				return fmt.Errorf("copy to node %s: %w", node.Status.Node, err)
 			}
 			return nil
@@ -136,15 +142,19 @@ func stageImage(ctx context.Context, state *image, site Site) error {
 }
 
 func stageOnNode(
-	ctx context.Context, node replication.Archiver, seedID replication.SeedID, chunks <-chan *replication.SeedChunk,
+	ctx context.Context, own *cluster.Client, index int, seedID replication.SeedID,
+	chunks <-chan *replication.SeedChunk,
 ) error {
 	stage := func(chunk *replication.SeedChunk) (*replication.Status, error) {
-		return executeStep(ctx, node, replication.RestoreRequest{
+		return executeStep(ctx, own.GetArchiver(index), replication.RestoreRequest{
 			Stage: &replication.StageSeedRequest{SeedID: seedID, Bridge: stagingClient, Chunk: chunk},
 		})
 	}
 	// A node refuses until it has applied the beginning of the restore, and has saved a checkpoint after it.
 	err := repeatWhile(ctx, kv.ErrRefused, stepTimeout, func() error {
+		if own.GetView().Nodes[index].Status.Control.Link.SeedID > seedID {
+			return errReplaced
+		}
 		_, err := stage(nil)
 		return err
 	})
@@ -158,7 +168,7 @@ func stageOnNode(
 			case err != nil:
 				return err
 			case status.Staged.SeedID != seedID || status.Staged.Next.ChunkIndex != chunk.Next.ChunkIndex:
-				return errors.New("it has restarted, or another restore has begun")
+				return errReplaced
 			case chunk.Last:
 				return nil
 			}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/kv"
 )
 
 const firstPollInterval = 5 * time.Millisecond
@@ -119,14 +121,20 @@ meanwhile in memory. It ends a backup that is not read for 15 s.
 	}
 	options := addClusterFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		_, site, dial, err := options.loadSite(command)
+		migration, site, dial, err := options.loadSite(command)
 		if err != nil {
 			return err
 		}
 		clients, stop := startClients(command.Context(), dial, site.Source, site.Target)
 		defer stop()
 		summary, err := backup.Save(arguments[0], func(output io.Writer) error {
-			return cluster.WriteBackup(command.Context(), output, clients...)
+			keyspace, err := chooseKeyspace(site, clients[0].GetView(), clients[1].GetView(), func() kv.KeyspaceID {
+				return readRecordedKeyspace(command.Context(), migration, site, dial)
+			})
+			if err != nil {
+				return err
+			}
+			return cluster.WriteBackup(command.Context(), output, keyspace, clients...)
 		})
 		if err != nil {
 			return fmt.Errorf("backup failed, and %s is unchanged: %w", arguments[0], err)
@@ -135,6 +143,52 @@ meanwhile in memory. It ends a backup that is not read for 15 s.
 	}
 	command.AddCommand(newBackupVerifyCommand())
 	return command
+}
+
+// readRecordedKeyspace returns the orchestrator's id of the keyspace of site, or 0 if that is unknown. migration may be
+// nil.
+func readRecordedKeyspace(
+	ctx context.Context, migration *plan.Plan, site plan.Site, dial network.DialFunc,
+) kv.KeyspaceID {
+	if migration != nil {
+		if running := readOrchestration(ctx, migration, site, dial); running != nil {
+			return cmp.Or(running.Keyspace, running.EarlierKeyspace)
+		}
+	}
+	return 0
+}
+
+// chooseKeyspace returns the keyspace to back up. Without a pin that is the source's, unless another one answers too.
+// A target's keyspace counts only with evidence that it is the site's.
+func chooseKeyspace(
+	site plan.Site, source, target cluster.View, readRecorded func() kv.KeyspaceID,
+) (kv.KeyspaceID, error) {
+	var found []kv.KeyspaceID
+	hasSourceCopy, isLinked := false, !site.HasSource()
+	for index, node := range slices.Concat(source.Nodes, target.Nodes) {
+		if node.Status != nil && node.Status.Control.HoldsCopy() {
+			link := &node.Status.Control.Link
+			if !slices.Contains(found, link.Keyspace) {
+				found = append(found, link.Keyspace)
+			}
+			hasSourceCopy = hasSourceCopy || index < len(source.Nodes)
+			isLinked = isLinked || link.GetMember(site.Source.Name).Name != ""
+		}
+	}
+	if site.Keyspace != 0 || len(found) == 0 {
+		return site.Keyspace, nil
+	}
+	if len(found) == 1 && hasSourceCopy {
+		return found[0], nil
+	}
+	if recorded := readRecorded(); recorded != 0 {
+		return recorded, nil
+	}
+	if len(found) == 1 && isLinked {
+		return found[0], nil
+	}
+	return 0, fmt.Errorf("the nodes hold the keyspaces %d, and nothing shows which is the site's; set the site's "+
+		"keyspace in the plan, or pass the --endpoints of one cluster", found)
 }
 
 func newBackupVerifyCommand() *cobra.Command {

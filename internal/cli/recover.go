@@ -17,6 +17,7 @@ import (
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -25,6 +26,8 @@ const (
 	// witnessRecheckDelay outlasts the contact that a node reports after its own start, or after the other cluster's
 	// stop.
 	witnessRecheckDelay = time.Second
+	// maxEpochDelay covers an override that immediately follows another. The observation is too old after a longer wait.
+	maxEpochDelay = 3 * time.Second
 )
 
 func newRecoverCommand() *cobra.Command {
@@ -38,7 +41,9 @@ which also says what would be lost.
 other cluster first. If that one does not answer and may be the primary, --destroyed
 states that none of its nodes will run again. Every lease ends, and locks wait for
 twice --longest-ttl, or the longest TTL among them if that is more, so that each
-holder in the lost history has given up.
+holder in the lost history has given up. Nothing shortens that delay, so a lease with
+a TTL above both --longest-ttl and 60 s refuses the command. To lengthen it, repeat
+the command with a longer --longest-ttl, which ends every lease again.
 
 --discard erases a quarantined standby, and must name exactly the revisions that
 only it holds.
@@ -74,7 +79,7 @@ replica knows a leader, or the other cluster runs as the primary.`,
 		}
 		if *primary != "" {
 			// An orchestrator of v0.2.0 would delay no lock, and refuses this field.
-			step.LongestTTL = *longestTTL
+			step.LongestTTL = max(*longestTTL, lease.MinTTLSeconds*time.Second)
 		}
 		if err := step.ValidateStatements(); err != nil {
 			return withExitCode(exitCodeMisuse, err)
@@ -148,6 +153,10 @@ func takeOverStandalone(
 			"the replica at %s reports that %s leads the orchestrator, which may have made the other cluster the "+
 				"primary, so omit --without-orchestrator",
 			migration.Orchestrators[index], replica.Leader)
+	}
+	if err == nil && (override.Delay > maxEpochDelay || !wakeup.Sleep(ctx, override.Delay)) {
+		err = fmt.Errorf("the site's epoch is ahead of the clock; repeat the command in %s",
+			override.Delay.Round(time.Second))
 	}
 	if err != nil {
 		return "", fmt.Errorf("%w: %w; nothing changed", errRecoverRefused, err)

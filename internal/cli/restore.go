@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -10,20 +9,16 @@ import (
 
 	"github.com/zorvanne/cutover/internal/backup"
 	"github.com/zorvanne/cutover/internal/network"
-	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
-
-// recordedEpochTimeout bounds the question to an orchestrator, which a restore does not need.
-const recordedEpochTimeout = time.Second
 
 type restoreOptions struct {
 	*clusterOptions
 	backup.Options
 	cluster, destroyed, directory string
-	isSoleCluster                 bool
 	timeout                       time.Duration
 }
 
@@ -33,7 +28,9 @@ type restoreResult struct {
 	Keyspace kv.KeyspaceID     `json:"keyspace"`
 	Epoch    replication.Epoch `json:"epoch"`
 	Revision kv.Revision       `json:"revision"`
-	Backup   backup.Summary    `json:"backup"`
+	// LockDelay includes what remained of an earlier delay at the time of the backup.
+	LockDelay time.Duration  `json:"lock_delay_ns,omitempty"`
+	Backup    backup.Summary `json:"backup"`
 }
 
 func addRestoreFlags(command *cobra.Command) *restoreOptions {
@@ -42,6 +39,8 @@ func addRestoreFlags(command *cobra.Command) *restoreOptions {
 	flags.StringVar(&options.cluster, "cluster", "", "`name` of the plan's empty cluster to load")
 	flags.StringVar(&options.destroyed, "destroyed", "",
 		"state that the site's other cluster, with this `name`, will never run with its data again")
+	flags.BoolVar(&options.IsSoleCluster, "sole-cluster", false,
+		"state that no cluster of this keyspace runs or will return, other than those of --endpoints or the plan")
 	flags.TimeVar(&options.BackupTime, "backup-time", time.Time{}, []string{time.RFC3339},
 		"the `time` when the backup was taken, in RFC 3339, if it records none or a wrong one")
 	flags.DurationVar(&options.timeout, "timeout", 10*time.Second, "timeout for the clusters' first answers")
@@ -68,6 +67,8 @@ It is also refused if:
   - FILE is corrupt, or is an etcd member's db file: start that member and save a snapshot;
   - etcd's authentication is enabled in it: disable that on a copy, and save the copy;
   - a key and its value exceed 1.5 MiB, or the data exceeds a node's database limit or free disk;
+  - FILE holds another keyspace than the plan pins;
+  - a cluster outside the plan runs as the primary or, without --sole-cluster, may be it;
   - the cluster holds a keyspace, or one of its nodes is down or not listed;
   - the other cluster holds a copy and has a node of v0.2.0, which cannot be fenced;
   - the clocks of the nodes and of this command differ by over 5 s, or precede the backup;
@@ -86,8 +87,6 @@ The log's last entries take effect even if they were not committed, with new rev
 		"load this data `directory` of a stopped node, instead of FILE")
 	flags.DurationVar(&options.LongestTTL, "longest-ttl", replication.DefaultLongestTTL,
 		"the longest TTL of any lease, in the backup or since")
-	flags.BoolVar(&options.isSoleCluster, "sole-cluster", false,
-		"with --endpoints or a plan without a source, state that no other cluster of this keyspace runs or will return")
 	return command
 }
 
@@ -96,7 +95,8 @@ func newImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Load the last snapshot of a stopped cluster, with its revisions, history and leases",
 		Long: `Load a snapshot of etcd 3.4 to 3.7, or a backup, into a running empty cluster of any size and
-version. Revisions, history and leases are kept, and each lease has its full TTL again.
+version. Revisions, history and leases are kept, and each lease has its full TTL again. After a
+backup of this store, new revisions continue at the clock, as after a restart.
 
 The command is your statement that nothing was written after the snapshot, and that its cluster
 will not serve again. Otherwise revisions would be reused, and a lock could have two holders:
@@ -107,8 +107,7 @@ before 3.4.34 and 3.5.16 omit its deletes.`,
 		Example: "  cutover import etcd.db --endpoints 127.0.0.1:2379 --protocol v1",
 		Args:    cobra.ExactArgs(1),
 	}
-	options := addRestoreFlags(command)
-	options.IsImport, options.isSoleCluster = true, true
+	addRestoreFlags(command).IsImport = true
 	return command
 }
 
@@ -140,11 +139,16 @@ func (o *restoreOptions) runRestore(command *cobra.Command, arguments []string) 
 		return fmt.Errorf("%s refused: %w; %w", command.Name(), err, backup.ErrRefused)
 	}
 	defer archive.Close()
-	if migration != nil {
-		o.RecordedEpoch = getRecordedEpoch(ctx, migration, site.Name, dial)
-	}
 	clients, stop := startClients(ctx, dial, own, other)
 	defer stop()
+	if migration != nil {
+		credentials, err := loadOperatorCredentials(command, migration)
+		if err != nil {
+			return err
+		}
+		o.Reports = collectReports(ctx, site, certs.NewDiscoveryDialer(credentials, network.DialTCP, site),
+			readOrchestration(ctx, migration, site, dial), clients[1].GetView(), archive.GetTopology())
+	}
 	status, err := backup.Restore(ctx, archive, o.Options,
 		backup.Site{Own: clients[0], Other: clients[1], AnswerTimeout: o.timeout})
 	if errors.Is(err, backup.ErrRefused) {
@@ -154,7 +158,7 @@ func (o *restoreOptions) runRestore(command *cobra.Command, arguments []string) 
 	}
 	return o.printResult(command, restoreResult{
 		status.Cluster, status.Control.Link.Keyspace, status.Control.Configuration.Epoch, status.Position.Revision,
-		archive.Summary,
+		status.LockDelay, archive.Summary,
 	})
 }
 
@@ -165,15 +169,12 @@ func (o *restoreOptions) chooseClusters(site plan.Site) (own, other plan.Cluster
 	if o.IsTarget {
 		own, other = other, own
 	}
-	switch {
-	case site.Name == "" && !o.isSoleCluster:
+	switch isSoleCluster := o.IsSoleCluster || o.IsImport; {
+	case site.Name == "" && !isSoleCluster:
 		return own, other,
 			withExitCode(exitCodeMisuse,
 				errors.New("--endpoints needs --sole-cluster; with another cluster, use --plan"))
-	case site.Name != "" && site.HasSource() && o.isSoleCluster && !o.IsImport:
-		return own, other,
-			withExitCode(exitCodeMisuse, errors.New("--sole-cluster needs --endpoints, or a plan without a source"))
-	case !site.HasSource() && (!o.IsTarget || !o.isSoleCluster):
+	case !site.HasSource() && (!o.IsTarget || !isSoleCluster):
 		return own, other, fmt.Errorf("the plan has no source, so pass --cluster %s --sole-cluster, "+
 			"which states that no other cluster holds the site's data", site.Target.Name)
 	case o.cluster != string(own.Name):
@@ -182,28 +183,8 @@ func (o *restoreOptions) chooseClusters(site plan.Site) (own, other plan.Cluster
 	case o.destroyed != "" && o.destroyed != string(other.Name):
 		return own, other, fmt.Errorf("--destroyed is %q, but the site's other cluster is %s", o.destroyed, other.Name)
 	}
-	o.Cluster, o.Other, o.IsOtherDestroyed = own.Name, other.Name, o.destroyed != ""
+	o.Cluster, o.Other, o.IsOtherDestroyed, o.Keyspace = own.Name, other.Name, o.destroyed != "", site.Keyspace
 	return own, other, nil
-}
-
-// getRecordedEpoch returns the highest epoch that the orchestrator knows for a site, or 0 without an answer.
-func getRecordedEpoch(
-	ctx context.Context, migration *plan.Plan, siteName string, dial network.DialFunc,
-) (epoch replication.Epoch) {
-	ctx, cancel := context.WithTimeout(ctx, recordedEpochTimeout)
-	defer cancel()
-	client := orchestrator.NewClient(migration, dial)
-	defer client.Close()
-	status, err := client.GetStatus(ctx)
-	if err != nil {
-		return 0
-	}
-	for _, site := range status.Sites {
-		if known := site.Orchestration; site.Name == siteName && known != nil {
-			epoch = max(known.Transition.To.Epoch, known.EarlierEpoch)
-		}
-	}
-	return epoch
 }
 
 func (o *restoreOptions) printResult(command *cobra.Command, result restoreResult) error {
@@ -220,6 +201,6 @@ func (o *restoreOptions) printResult(command *cobra.Command, result restoreResul
 	printLine(output,
 		"restored %d keys of revision %d, and revoked %d leases with %d keys; locks are refused for at least %v",
 		summary.KeyCount-summary.LeasedKeyCount, summary.Revision, summary.LeaseCount, summary.LeasedKeyCount,
-		replication.GetLockDelay(o.LongestTTL))
+		max(replication.GetLockDelay(o.LongestTTL), result.LockDelay.Truncate(time.Second)))
 	return nil
 }

@@ -17,9 +17,9 @@ import (
 // GetArchiver returns the node at index in Address.Endpoints.
 func (c *Client) GetArchiver(index int) replication.Archiver { return c.nodes[index] }
 
-// WriteBackup writes a backup to output, from a node of the primary among clusters, which must be running.
+// WriteBackup writes a backup of keyspace to output, from a node of the primary among clusters, which must be running.
 // It spares the leader, and tries another node only while it has written nothing.
-func WriteBackup(ctx context.Context, output io.Writer, clusters ...*Client) error {
+func WriteBackup(ctx context.Context, output io.Writer, keyspace kv.KeyspaceID, clusters ...*Client) error {
 	type candidate struct {
 		source replication.BackupSource
 		status *replication.Status
@@ -36,6 +36,9 @@ func WriteBackup(ctx context.Context, output io.Writer, clusters ...*Client) err
 			case !status.Control.IsUsable() || status.Recovering:
 				failures = append(failures, fmt.Errorf("%s has no current copy: cluster %s is %s", node.Address,
 					status.Cluster, status.Control.Phase))
+			case status.Control.Link.Keyspace != keyspace:
+				failures = append(failures, fmt.Errorf("%s holds keyspace %d, expected %d", node.Address,
+					status.Control.Link.Keyspace, keyspace))
 			default:
 				candidates = append(candidates, candidate{client.nodes[index], status})
 			}

@@ -63,10 +63,35 @@ func (f *Follower) listClients() []*Client {
 	return clients
 }
 
-// ListViews returns the view of each of ListClients.
-func (f *Follower) ListViews() (views []View) {
+// ListViews returns the view of each of ListClients. A node of another keyspace, or of a cluster that a later one with
+// its name has replaced, has no status there.
+func (f *Follower) ListViews() []View { return f.omitForeignNodes(f.listAllViews()) }
+
+func (f *Follower) listAllViews() (views []View) {
 	for _, client := range f.ListClients() {
 		views = append(views, client.GetView())
+	}
+	return views
+}
+
+// omitForeignNodes modifies views, and returns them.
+func (f *Follower) omitForeignNodes(views []View) []View {
+	var statuses []*replication.Status
+	for _, view := range views {
+		for _, node := range view.Nodes {
+			if node.Status != nil {
+				statuses = append(statuses, node.Status)
+			}
+		}
+	}
+	for _, view := range views {
+		for index, node := range view.Nodes {
+			if status := node.Status; status != nil && !status.Control.IsVacant() &&
+				(status.Control.Link.Keyspace != f.planned.Keyspace ||
+					slices.ContainsFunc(statuses, status.IsReplacedBy)) {
+				view.Nodes[index].Status = nil
+			}
+		}
 	}
 	return views
 }
@@ -74,7 +99,7 @@ func (f *Follower) ListViews() (views []View) {
 // Update adopts the newest record that any node has shown, and returns the servers to use: those of the plan until
 // there is a record, and then those of mergeTopologies.
 func (f *Follower) Update() kv.Topology {
-	views := f.ListViews()
+	views := f.listAllViews()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	previousVersion := f.record.Version
@@ -93,7 +118,7 @@ func (f *Follower) Update() kv.Topology {
 	if f.record.Version != previousVersion {
 		f.updatePollers()
 	}
-	return mergeTopologies(f.record, f.planned, views[:len(f.plannedClients)])
+	return mergeTopologies(f.record, f.planned, f.omitForeignNodes(views)[:len(f.plannedClients)])
 }
 
 func (f *Follower) updatePollers() {
@@ -137,7 +162,7 @@ func mergeTopologies(record, planned kv.Topology, plannedViews []View) kv.Topolo
 			for _, node := range view.Nodes {
 				status := node.Status
 				if status != nil && node.Age < maxUnlistedAge && status.Cluster == listed.Name &&
-					status.Control.Phase == replication.PhaseReady && status.Control.Link.Keyspace == record.Keyspace &&
+					status.Control.Phase == replication.PhaseReady &&
 					!slices.ContainsFunc(listed.Nodes, func(server kv.Server) bool {
 						return server.Address == node.Address
 					}) {

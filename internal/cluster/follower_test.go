@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -58,5 +61,52 @@ func TestFollowerAdoptsOnlyNewerRecordsOfItsKeyspace(t *testing.T) {
 			len(follower.ListClients()) != step.clientCount {
 			t.Errorf("after %+v the topology is %s, with %d clients", step, actual, len(follower.ListClients()))
 		}
+	}
+}
+
+func newNodeStatus(
+	name kv.ClusterName, instance replication.InstanceID, keyspace kv.KeyspaceID, seedID replication.SeedID,
+) *replication.Status {
+	return &replication.Status{Cluster: name, Instance: instance, BuildVersion: version.Current,
+		Control: replication.Control{
+			Phase: replication.PhaseReady, Link: replication.Link{Keyspace: keyspace, SeedID: seedID},
+		}}
+}
+
+func TestFollowerOmitsReplacedAndForeignNodes(t *testing.T) {
+	dial := func(context.Context, string) (net.Conn, error) { return nil, errors.New("the test has no network") }
+	for name, test := range map[string]struct {
+		planned  *replication.Status
+		isListed bool
+	}{
+		"added node":       {newNodeStatus("b", 2, followedKeyspace, 2), true},
+		"later standby":    {newNodeStatus("b", 3, followedKeyspace, 3), true},
+		"replaced standby": {newNodeStatus("b", 1, followedKeyspace, 1), false},
+		"another keyspace": {newNodeStatus("b", 2, followedKeyspace+1, 2), false},
+	} {
+		source := New(Address{Format: codec.V2, Endpoints: []string{"a:1"}}, dial)
+		target := New(Address{Format: codec.V2, Endpoints: []string{"planned:1"}}, dial)
+		follower := NewFollower(kv.Topology{Keyspace: followedKeyspace}, dial, source, target)
+		source.views[0].Status, target.views[0].Status = newNodeStatus("a", 9, followedKeyspace, 2), test.planned
+		control := &source.views[0].Status.Control
+		control.Link.Members = []replication.Member{{Name: "a", Instance: 9}, {Name: "b", Instance: 2}}
+		control.Topology = kv.Topology{
+			Version: 1, Keyspace: followedKeyspace, Clusters: []kv.ClusterTopology{describeCluster("b", "b:1")},
+		}
+		nodes, status := follower.Update().Clusters[0].Nodes, follower.ListViews()[1].Nodes[0].Status
+		if (len(nodes) == 2) != test.isListed || (status != nil) != test.isListed {
+			t.Errorf("%s: the nodes are %v, and the view has a status: %t", name, nodes, status != nil)
+		}
+		follower.Close()
+	}
+}
+
+func TestBackupAsksNoNodeOfAnotherKeyspace(t *testing.T) {
+	dial := func(context.Context, string) (net.Conn, error) { return nil, errors.New("the test has no network") }
+	foreign := New(Address{Format: codec.V2, Endpoints: []string{"b:1"}}, dial)
+	foreign.views[0].Status = newNodeStatus("b", 1, followedKeyspace+1, 0)
+	err := WriteBackup(t.Context(), io.Discard, followedKeyspace, foreign)
+	if err == nil || !strings.Contains(err.Error(), "b:1 holds keyspace 8, expected 7") {
+		t.Errorf("error is %v, expected the other keyspace", err)
 	}
 }

@@ -56,8 +56,7 @@ type Config struct {
 // Serve runs a gateway on listener, which it closes. When ctx ends, it lets its clients leave and returns nil.
 // It completes no handshake until it has reached a cluster, so clients use their other endpoints.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	site, source, target, queue, etcdClients := config.Site, config.Source, config.Target, config.Queue,
-		config.EtcdClients
+	site, queue, etcdClients := config.Site, config.Queue, config.EtcdClients
 	defer listener.Close()
 	startupContext, endStartup := context.WithCancel(ctx)
 	clientListener := newStartupListener(startupContext, listener)
@@ -97,7 +96,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		ClientURLs: []string{security.GetURL(listener, config.Own.Address)},
 		SiteURLs:   append(security.ListURLs(listener, site.ListGateways()...), sourceURLs...),
 		WriteSnapshot: func(ctx context.Context, output io.Writer) error {
-			return cluster.WriteBackup(ctx, output, tracker.ListClients()...)
+			return cluster.WriteBackup(ctx, output, tracker.keyspace, tracker.ListClients()...)
 		},
 		ListAddedURLs: listVoterURLs,
 		IsRetired: func(siteURL string) bool {
@@ -106,10 +105,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			}
 			voterURLs := listVoterURLs()
 			return len(voterURLs) > 0 && !slices.Contains(voterURLs, siteURL) ||
-				mayBeRetired(site, target.GetView(), service.defaultPool.clients[0].GetStatus())
+				mayBeRetired(site, tracker.getTargetView(), service.defaultPool.clients[0].GetStatus())
 		},
 		GetName: func(siteURL string) string {
-			for _, known := range ListMembers(site, source.GetView()) {
+			for _, known := range ListMembers(site, tracker.getSourceView()) {
 				if security.GetURL(listener, known.Address) == siteURL {
 					return known.Name
 				}
@@ -127,7 +126,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	getStatus := func() *replication.Status {
 		status := &replication.Status{Node: config.Own.Name, Groups: service.listGroupLoads(queue)}
 		status.Serving = service.IsServing()
-		status.ReachesOnlyTarget = len(source.GetView().GetRecent()) == 0 && len(target.GetView().GetRecent()) > 0
+		status.ReachesOnlyTarget = len(tracker.getSourceView().GetRecent()) == 0 &&
+			len(tracker.getTargetView().GetRecent()) > 0
 		status.Site, status.LibraryHosts = tracker.state.Load(), service.ListLibraryHosts()
 		if site.Source.Version != codec.V1 {
 			// These nodes are in no plan, so nothing else shows that the gateway is in use.

@@ -39,6 +39,10 @@ func (t *siteTracker) updateState() {
 	t.state.Store(findSiteState(t.keyspace, t.ListViews()...))
 }
 
+// getSourceView and getTargetView return the elements of ListViews for the clusters of the plan.
+func (t *siteTracker) getSourceView() cluster.View { return t.ListViews()[0] }
+func (t *siteTracker) getTargetView() cluster.View { return t.ListViews()[1] }
+
 // findChangedV1Cluster returns the topology's entry for name if that is a v1 cluster whose members have changed, or
 // else an empty one.
 func (t *siteTracker) findChangedV1Cluster(name kv.ClusterName) *kv.ClusterTopology {

@@ -65,6 +65,8 @@ type RestoreRecord struct {
 	BackupUnixMicroseconds int64 `field:"3" json:"backup_unix_microseconds,omitempty"`
 	// IsImport is true if the revisions, history and leases were kept.
 	IsImport bool `field:"4" json:"is_import,omitempty"`
+	// IncompleteRevision, unless 0, is the imported compaction revision, whose deletes etcd may have discarded.
+	IncompleteRevision kv.Revision `field:"5" json:"incomplete_revision,omitempty"`
 }
 
 // UnfinishedRestoreAdvice is the rest of a sentence whose subject is a cluster for which IsRestoring is true.

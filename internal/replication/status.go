@@ -87,6 +87,8 @@ type Status struct {
 
 	// LockDelay is what remains of the delay that ends at Control.LockDelayEnd.
 	LockDelay time.Duration `field:"38" json:"lock_delay_ns,omitempty"`
+	// LongestTTL is that of the node's leases. A build of feature version 4 reports 0.
+	LongestTTL time.Duration `field:"46" json:"longest_ttl_ns,omitempty"`
 
 	KeyCount   int64 `field:"18" json:"key_count"`
 	LeaseCount int64 `field:"19" json:"lease_count"`

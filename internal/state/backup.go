@@ -79,14 +79,16 @@ func (i *Image) visitHistory(lowerBound kv.Revision, visit func(*kv.Event) error
 }
 
 // beginRestore makes a cluster that holds nothing await the image named seedID. The keyspace id comes with the image.
+// It accepts an id once, so the nodes stage the image of a single sender. The refusal of a repeated id leaves the state
+// that its acceptance by earlier releases left, so it needs no feature version.
 func (m *Machine) beginRestore(seedID replication.SeedID) *kv.Error {
 	switch {
 	case !m.control.IsVacant():
 		return kv.NewError(kv.CodeRefused, "cluster %s is %s with keyspace %d; a restore needs an empty cluster",
 			m.name, m.control.Phase, m.control.Link.Keyspace)
-	case seedID < m.control.Link.SeedID || seedID == m.control.Link.SeedID && !m.control.IsRestoring():
-		return kv.NewError(kv.CodeRefused, "restore %d is obsolete: cluster %s is at %d", seedID, m.name,
-			m.control.Link.SeedID)
+	case seedID <= m.control.Link.SeedID:
+		return kv.NewError(kv.CodeRefused, "restore %d is obsolete: another one has begun on cluster %s, with id %d",
+			seedID, m.name, m.control.Link.SeedID)
 	}
 	m.control.Phase, m.control.Link.SeedID = replication.PhaseSeeding, seedID
 	return nil

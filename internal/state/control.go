@@ -89,10 +89,14 @@ func (m *Machine) applyTransition(logged *Command) *kv.Error {
 			m.bumpRevision(m.getBumpTime(logged), isLossless, firstUncertain)
 		}
 	}
-	if isTakeover && transition.LongestTTL > 0 && m.control.GetFeatureVersion() >= version.Version4 {
+	endsLeases := isTakeover && transition.LongestTTL > 0
+	if endsLeases && m.control.GetFeatureVersion() >= version.Version4 {
 		m.endLeasesOfLostHistory(transition.LongestTTL)
 	}
 	m.emit(&replication.Change{Configuration: &transition.To})
+	if endsLeases && m.control.GetFeatureVersion() >= version.Version5 {
+		m.control.LockDelayTTL = transition.LongestTTL
+	}
 	return nil
 }
 
@@ -116,7 +120,7 @@ func (m *Machine) breakLink() {
 
 // enterEpoch applies the epoch change at position, on either cluster.
 func (m *Machine) enterEpoch(next replication.Configuration, position replication.Position) {
-	m.control.Configuration = next
+	m.control.Configuration, m.control.LockDelayTTL = next, 0
 	if next.Mode == replication.ModeStandalone {
 		m.closeLink(replication.LinkNone)
 		m.control.Routes = m.control.Routes.Collapse(next.Primary, next.Epoch)

@@ -36,3 +36,17 @@ func (m *Machine) checkLockDelay() error {
 	err.RetryAfter = remaining
 	return err
 }
+
+// checkLockWaiter refuses the read with which a contender of clientv3 looks for an older key, during a lock delay.
+// No contender can have joined since the delay began, so this one has lost its key. Election.Campaign does not check
+// that, and would take the empty result for its victory. request may be nil.
+func (v *View) checkLockWaiter(request *kv.RangeRequest) error {
+	if v.Control.LockDelayEnd == 0 || request == nil || request.MaxCreateRevision == 0 ||
+		request.SortBy != kv.FieldCreateRevision || !request.Descending || request.Limit != 1 {
+		return nil
+	}
+	err := kv.NewError(kv.CodeCompacted, "the contender after revision %d has lost its key: the cluster has lost "+
+		"writes, and has revoked every lease", request.MaxCreateRevision)
+	err.CompactRevision = v.GetVisible().Revision
+	return err
+}

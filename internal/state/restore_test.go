@@ -1,84 +1,66 @@
 package state_test
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/kv"
 )
 
-func TestRestoredSyncPrimaryReleasesAndLogsNothing(t *testing.T) {
-	s := newTestSite(t)
-	s.promote()
-	backup, released := s.target.Capture(), s.target.getView().GetVisible()
-	for range 2 {
-		s.target.requireApply(s.newPut("key", "lost"))
+func TestOnlyOneOfTwoRestoresWithTheSameIDBegins(t *testing.T) {
+	machine := state.NewStandby("old")
+	begin := &state.Command{Control: &replication.Command{
+		BeginSeed: &replication.SeedCommand{Link: replication.Link{SeedID: 7}, IsRestore: true},
+	}}
+	if err := machine.Apply(begin).Error; err != nil {
+		t.Fatal(err)
 	}
-	s.target.mirrorTo(s.source)
-	s.target.loadImage(backup)
-	s.target.peer = state.PeerState{}
-	// The target is behind the source, at its sequence, and then ahead of it.
-	for range 3 {
-		s.target.requireApply(s.newPut("key", "new"))
-		s.target.peer.RecordConfirmation(*s.source.getView().GetConfirmation())
-		requireEqual(t, "the visible position", s.target.getView().GetVisible(), released)
-		if pending := s.target.getView().GetPendingAcknowledgement(); pending != nil && pending.Position != released {
-			t.Fatalf("the pending acknowledgement is %+v, expected none beyond %+v", pending, released)
-		}
+	requireCode(t, machine.Apply(begin), kv.CodeRefused)
+
+	// An override of the other cluster erases it, so that its last step has no effect.
+	view := machine.GetView(state.PeerState{})
+	machine.Apply(&state.Command{Control: &replication.Command{Discard: &view.Position}})
+	complete := &state.Command{Control: &replication.Command{CompleteSeed: begin.Control.BeginSeed}}
+	requireEqual(t, "IsSeedCompletedBy", machine.IsSeedCompletedBy(complete), false)
+}
+
+func TestContenderFromBeforeALostHistoryDoesNotFindTheQueueEmpty(t *testing.T) {
+	s := newSiteAtCurrentVersion(t)
+	s.source.requireApply(s.newGrant())
+	token := s.source.requireApply(s.newLockRequest()).Response.Revision
+	readPredecessor := func() error {
+		// This is the request of waitDeletes in clientv3's package concurrency.
+		_, err := s.source.getView().Read(&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{
+			Keys: kv.Prefix("lock"), MaxCreateRevision: token, SortBy: kv.FieldCreateRevision, Descending: true, Limit: 1,
+		}}}, nil)
+		return err
+	}
+	s.takeOver(s.source, 5*time.Second)
+	if err := readPredecessor(); !errors.Is(err, kv.ErrCompacted) {
+		t.Errorf("during the lock delay the read returned %v, expected %v", err, kv.ErrCompacted)
+	}
+	s.source.advanceLeaseClock(11 * time.Second)
+	if err := readPredecessor(); err != nil {
+		t.Errorf("after the lock delay the read returned %v", err)
 	}
 }
 
-func TestNodeThatStaysBehindTheAcknowledgementsStillReleases(t *testing.T) {
-	s := newTestSite(t)
-	s.promote()
-	follower := &testCluster{t: t, name: "target"}
-	follower.loadImage(s.target.Capture())
-	var log []state.Command
-	for index := range 10 {
-		log = append(log, s.newPut("key", "value"))
-		s.target.requireApply(log[index])
-		s.target.mirrorTo(s.source)
-		follower.peer.RecordConfirmation(*s.source.getView().GetConfirmation())
-		follower.getView()
-		const lagCount = 2
-		if index < lagCount {
-			continue
-		}
-		follower.requireApply(log[index-lagCount])
-		if view := follower.getView(); view.Position.Sequence-view.GetVisible().Sequence > lagCount {
-			t.Fatalf("the follower is at %+v and has exposed %+v, expected at most %d invisible changes",
-				view.Position, view.GetVisible(), lagCount)
-		}
+func TestViewHasTheLongestTTLOfTheLeasesAndOfTheLockDelay(t *testing.T) {
+	s := newSiteAtCurrentVersion(t)
+	for id, ttlSeconds := range []int64{30, 90, 90} {
+		s.source.requireApply(s.newWrite(kv.Request{
+			Grant: &kv.GrantRequest{ID: kv.LeaseID(id + 1), TTLSeconds: ttlSeconds},
+		}))
 	}
-}
-
-func TestAcknowledgementOfALostSeedDoesNotBlockTheFirst(t *testing.T) {
-	for name, arrivesBeforeTheSeed := range map[string]bool{"before the seed": true, "during the seed": false} {
-		t.Run(name, func(t *testing.T) {
-			s := &testSite{
-				t: t, epoch: 1,
-				source: &testCluster{Machine: state.NewPrimary("source"), t: t, name: "source"},
-				target: &testCluster{t: t, name: "target"},
-			}
-			s.transition(s.source, replication.Attach, s.source, replication.ModeAsync)
-			hearLostTarget := func() {
-				s.source.peer.RecordAcknowledgement(replication.Acknowledgement{
-					SeedID: 3, Position: replication.Position{Sequence: 50, Revision: 40},
-				})
-				s.source.getView()
-			}
-			if arrivesBeforeTheSeed {
-				hearLostTarget()
-			}
-			s.source.requireApply(state.Command{Control: &replication.Command{OpenLink: s.newSeedCommand(1)}})
-			s.target.loadImage(s.source.getView().PinnedSeed)
-			if !arrivesBeforeTheSeed {
-				hearLostTarget()
-			}
-			s.source.mirrorTo(s.target)
-			if pending := s.source.getView().GetPendingAcknowledgement(); pending == nil || pending.SeedID != 1 {
-				t.Fatalf("the pending acknowledgement is %+v, expected one of seed 1", pending)
-			}
-		})
+	for index, expected := range []time.Duration{90 * time.Second, 30 * time.Second, 0} {
+		s.source.requireApply(s.newWrite(kv.Request{Revoke: &kv.RevokeRequest{ID: kv.LeaseID(3 - index)}}))
+		requireEqual(t, "LongestTTL", s.source.getView().LongestTTL, expected)
 	}
+	s.takeOver(s.source, time.Minute)
+	requireEqual(t, "LockDelayTTL", s.source.getView().Control.LockDelayTTL, time.Minute)
+	s.takeOver(s.source, 0)
+	requireEqual(t, "LockDelayTTL of the next epoch", s.source.getView().Control.LockDelayTTL, 0)
 }

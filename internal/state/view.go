@@ -1,6 +1,8 @@
 package state
 
 import (
+	"time"
+
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/internal/state/mvcc"
@@ -17,6 +19,7 @@ type View struct {
 	Local             Local
 	LeaseClock        replication.LeaseTime
 	LeaseCount        int
+	LongestTTL        time.Duration
 	ExpiredLeaseCount int64
 	LeaseDeferral     lease.Deferral
 	RetainedBytes     int64
@@ -111,6 +114,7 @@ func (m *Machine) GetView(peer PeerState) *View {
 		RetainedBytes: m.retained.byteCount, Keys: m.keys, PinnedSeed: m.pinnedSeed, Peer: peer,
 		LeaseDeferral: m.leases.GetDeferral(), compaction: m.compaction, retained: m.retained,
 		DatabaseBytes: m.keys.GetSize(m.compaction), ProducedBytes: m.producedBytes,
+		LongestTTL: m.leases.GetLongestTTL(),
 	}
 }
 
@@ -215,6 +219,15 @@ func (v *View) GetCompaction() kv.Revision {
 	return v.compaction
 }
 
+// GetFirstWatchableRevision returns the lowest start revision of a watch that gets every event.
+func (v *View) GetFirstWatchableRevision() kv.Revision {
+	compaction := v.GetCompaction()
+	if compaction != 0 && compaction == v.Control.Restore.IncompleteRevision {
+		return compaction + 1
+	}
+	return compaction
+}
+
 // GetTrimLimit returns the highest revision that may become the history lower bound.
 // The other cluster's watches fall back to this one from its position.
 func (v *View) GetTrimLimit() kv.Revision {
@@ -312,7 +325,10 @@ func (v *View) Read(request *kv.Request, onProgress func() error) (*kv.Response,
 	if request.GetRevision != nil {
 		return response, nil
 	}
-	var err error
+	err := v.checkLockWaiter(request.Op.Range)
+	if err != nil {
+		return nil, err
+	}
 	if response.Result, err = v.Keys.ReadWithin(&request.Op, response.Revision, v.GetCompaction(),
 		request.GetMaxReplyBytes(), onProgress); err != nil {
 		return nil, err

@@ -110,9 +110,10 @@ func TestImportKeepsEveryRevisionAndLease(t *testing.T) {
 
 	imported := startCluster(t, "imported", codec.V2, true)
 	status := imported.requireRestore(original.requireBackup(), backup.Options{IsImport: true})
-	if status.Position.Revision != last || status.Compaction != 5 || status.Control.LockDelayEnd != 0 {
+	bump := kv.Revision(status.Control.Restore.UnixMicroseconds)
+	if status.Position.Revision != bump || status.Compaction != 5 || status.Control.LockDelayEnd != 0 {
 		t.Fatalf("the import has revision %d, compaction %d and lock delay %d, expected %d, 5 and 0",
-			status.Position.Revision, status.Compaction, status.Control.LockDelayEnd, last)
+			status.Position.Revision, status.Compaction, status.Control.LockDelayEnd, bump)
 	}
 	for revision := kv.Revision(5); revision <= last; revision++ {
 		if !reflect.DeepEqual(original.listKeys(revision), imported.listKeys(revision)) {
@@ -129,8 +130,8 @@ func TestImportKeepsEveryRevisionAndLease(t *testing.T) {
 	if _, err := imported.nodes[0].Do(imported.newContext(), write); !errors.Is(err, kv.ErrUnknownOutcome) {
 		t.Errorf("the retry of a write from before the import got %v, expected an unknown outcome", err)
 	}
-	if next := imported.do(newPut("next", "1")).Revision; next != last+1 {
-		t.Errorf("the next write has revision %d, expected %d", next, last+1)
+	if next := imported.do(newPut("next", "1")).Revision; next != bump+1 {
+		t.Errorf("the next write has revision %d, expected %d", next, bump+1)
 	}
 }
 

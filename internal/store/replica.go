@@ -143,7 +143,7 @@ func (n *Node) publishView() {
 		n.hub.ReplaceStore(next.Keys)
 	}
 	if next.IsReady() && !next.isRecovering {
-		n.hub.Advance(next.GetVisible().Revision, next.GetCompaction())
+		n.hub.Advance(next.GetVisible().Revision, next.GetFirstWatchableRevision())
 	}
 	if previous == nil {
 		return

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -132,4 +133,21 @@ func TestAbandonedRestoreIsReplacedByASeed(t *testing.T) {
 	s.requireRefusal("unfinished restore", "init", "--endpoints", s.Source.Endpoints[0], "--protocol", "v1")
 	s.runSteps("recover --primary "+string(s.Target.Name), "rollback all")
 	s.requireValue(library, "kept")
+}
+
+func TestRestoreUnderAPlanThatLacksTheRunningPrimaryIsRefused(t *testing.T) {
+	s := startSite(t, true)
+	s.runSteps("run --retire --yes")
+	s.requireCommand("backup", "site.db")
+	s.emptySource()
+	// The stale plan has a former cluster with the target's name, which is really destroyed.
+	stale := *s.testbed.Plan
+	stale.Sites = []plan.Site{s.Site}
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	testsupport.RequireNoError(t, err)
+	defer silent.Close()
+	stale.Sites[0].Target.Endpoints = []string{silent.Addr().String()}
+	testsupport.RequireNoError(t, stale.Save(filepath.Join(s.directory, "stale.yaml")))
+	s.requireRefusal("a restore would make a second one", "restore", "site.db", "--plan", "stale.yaml", "--cluster",
+		string(s.Source.Name), "--destroyed", string(s.Target.Name))
 }

@@ -24,6 +24,7 @@ const (
 
 	finishedCompactionKey  = "finishedCompactRev"
 	scheduledCompactionKey = "scheduledCompactRev"
+	storageVersionKey      = "storageVersion"
 	authEnabledKey         = "authEnabled"
 )
 

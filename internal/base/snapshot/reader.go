@@ -28,6 +28,8 @@ type Reader struct {
 	Compaction kv.Revision
 	// Alarms names the kinds of the active alarms.
 	Alarms []string
+	// HasStorageVersion is true if etcd 3.6 or later wrote the database.
+	HasStorageVersion bool
 	// Metadata is Contents.Metadata. It is nil if etcd has modified the database since, and so is every
 	// Lease.Extension.
 	Metadata []byte
@@ -71,7 +73,7 @@ func NewReader(file io.ReaderAt, byteCount int64) (*Reader, error) {
 	r := &Reader{database: d, keys: buckets[keyBucket], leases: buckets[leaseBucket]}
 	err = errors.Join(
 		d.scanTree(buckets[authBucket], checkAuthSetting),
-		d.scanTree(buckets[metaBucket], r.readCompaction),
+		d.scanTree(buckets[metaBucket], r.readMetaSetting),
 		d.scanTree(buckets[alarmBucket], r.readAlarm),
 		d.scanTree(buckets[extensionBucket], r.readMetadata))
 	if err != nil {
@@ -113,7 +115,8 @@ func checkAuthSetting(setting element) error {
 	return nil
 }
 
-func (r *Reader) readCompaction(setting element) error {
+func (r *Reader) readMetaSetting(setting element) error {
+	r.HasStorageVersion = r.HasStorageVersion || string(setting.key) == storageVersionKey
 	if name := string(setting.key); name != finishedCompactionKey && name != scheduledCompactionKey {
 		return nil
 	}
@@ -144,6 +147,12 @@ func (r *Reader) readMetadata(setting element) error {
 func (r *Reader) ScanEvents(visit func(*kv.Event, Location) error) error {
 	var event kv.Event
 	return r.database.scanTree(r.keys, func(stored element) (err error) {
+		// `etcdutl snapshot restore --bump-revision` stores an empty record at a revision that it marks as compacted.
+		if len(stored.value) == 0 {
+			if revision, _, err := decodeRevisionKey(stored.key); err == nil && revision <= r.Compaction {
+				return nil
+			}
+		}
 		if event, err = decodeEvent(stored.key, stored.value); err != nil {
 			return err
 		}

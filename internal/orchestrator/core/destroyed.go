@@ -36,9 +36,12 @@ func (f *observedSite) isReplacedInPlan(planned *observedCluster) bool {
 		f.getRecordedEpoch() > max(f.record.Transition.To.Epoch, f.source.getEpoch(), f.target.getEpoch())
 }
 
-// newOverride returns the step that makes cluster the primary, with the statement that it needs now.
+// newOverride returns the step that makes cluster the primary, with the statements that it needs now.
 func (f *observedSite) newOverride(cluster *observedCluster) Step {
-	return Step{Action: ActionRecover, Primary: cluster.Name, Destroyed: f.findPossiblePrimary(cluster)}
+	return Step{
+		Action: ActionRecover, Primary: cluster.Name, Destroyed: f.findPossiblePrimary(cluster),
+		LongestTTL: cluster.getLongestTTL(),
+	}
 }
 
 func (f *observedSite) formatRecoverCommand(cluster *observedCluster) string {

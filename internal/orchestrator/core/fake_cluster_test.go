@@ -105,6 +105,8 @@ func (c *fakeCluster) executeCommand(command *replication.Command) error {
 		c.control.Comparison = replication.Comparison{
 			End: command.Compare.End, Match: replication.MatchEqual, RestartID: c.control.Restart.ID,
 		}
+	case command.Discard != nil && c.control.IsRestoring():
+		c.eraseDisks()
 	case command.Fence != nil:
 		if c.control.HoldsCopy() && command.Fence.Configuration == current {
 			c.control.Phase, c.control.Link.State, c.control.LaterEpoch = replication.PhaseFenced,

@@ -120,7 +120,19 @@ func (f *observedSite) checkSingleKeyspace() *refusal {
 			"both clusters accept writes: %s is the primary of epoch %d, and %s of epoch %d",
 			f.source.Name, f.source.getEpoch(), f.target.Name, f.target.getEpoch())
 	}
-	return nil
+	return f.checkKeyspacePin()
+}
+
+// checkKeyspacePin fails if the primary holds another keyspace than the plan pins.
+func (f *observedSite) checkKeyspacePin() *refusal {
+	pin, actual := f.site.Keyspace, f.primary.getLink().Keyspace
+	if pin == 0 || actual == 0 || actual == pin || !f.capabilities.TracksHistory {
+		return nil
+	}
+	return refusePermanently("check the plan's endpoints; if that is the site's data, change the pin in the plan and "+
+		"in every client, and restart the bridges and gateways",
+		"cluster %s holds keyspace %d, but the plan pins keyspace %d, so pinned clients and gateways refuse it",
+		f.primary.Name, actual, pin)
 }
 
 // getInstance returns the instance of the nodes that have caught up with their cluster, or 0.

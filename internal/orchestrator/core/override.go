@@ -14,8 +14,11 @@ const refutationPeriod = time.Second
 
 // getOverrideEpoch returns the epoch of a takeover that is decided without knowing the site's current one.
 func (f *observedSite) getOverrideEpoch(now time.Time, cluster *observedCluster) replication.Epoch {
-	highest := max(f.record.Transition.To.Epoch, f.source.getEpoch(), f.target.getEpoch(), f.getRecordedEpoch())
-	return replication.GetOverrideEpoch(now, highest, replication.Epoch(cluster.role))
+	return replication.GetOverrideEpoch(now, f.getHighestEpoch(), replication.Epoch(cluster.role))
+}
+
+func (f *observedSite) getHighestEpoch() replication.Epoch {
+	return max(f.record.Transition.To.Epoch, f.source.getEpoch(), f.target.getEpoch(), f.getRecordedEpoch())
 }
 
 // checkOverridePlan fails if a takeover by cluster could reach, or outrank, a cluster that the plan does not describe.
@@ -63,13 +66,16 @@ func (t *tick) runTakeover(step Step) {
 	case unknown != nil:
 		t.blockTask(unknown)
 		return
-	case cluster == t.primary && !t.needsReconciliation() && t.checkPrimary() == nil &&
-		!t.lacksWatermark(cluster.latest):
+	case t.isWorkingPrimary(cluster) && (t.record.Operation.TaskStarted || !t.needsLongerLockDelay(cluster, step)):
 		t.finishTask("cluster %s is the primary at epoch %d", cluster.Name, t.configuration.Epoch)
 		return
 	}
-	if failed := t.checkOverride(cluster, step.Destroyed); failed != nil {
+	if failed := t.checkOverride(cluster, step); failed != nil {
 		t.blockTask(failed)
+		return
+	}
+	if t.needsReconciliation() && replication.GetEpochDelay(t.now, t.getHighestEpoch()) > 0 {
+		t.reportActivity("waiting until the clock has passed epoch %d", t.getHighestEpoch())
 		return
 	}
 	if t.isWithin(t.getTaskTimer(timerUnrefutedStatement), step.Destroyed != "", refutationPeriod) {
@@ -96,8 +102,13 @@ func (t *tick) runTakeover(step Step) {
 	}
 }
 
-// checkOverride is the gate of a takeover by cluster, which is not a working primary.
-func (t *tick) checkOverride(cluster *observedCluster, destroyed kv.ClusterName) *refusal {
+func (f *observedSite) isWorkingPrimary(cluster *observedCluster) bool {
+	return cluster == f.primary && !f.needsReconciliation() && f.checkPrimary() == nil &&
+		!f.lacksWatermark(cluster.latest)
+}
+
+// checkOverride is the gate of a takeover by cluster.
+func (t *tick) checkOverride(cluster *observedCluster, step Step) *refusal {
 	quarantine, other := t.checkQuarantine(), t.getOtherCluster(cluster)
 	if t.record.Operation.TaskStarted {
 		return refuseTemporarily(commandStatus, "cluster %s has not taken over yet%s", cluster.Name,
@@ -118,6 +129,7 @@ func (t *tick) checkOverride(cluster *observedCluster, destroyed kv.ClusterName)
 	}
 	isServing := !t.needsReconciliation() && t.checkPrimary() == nil
 	switch {
+	case t.isWorkingPrimary(cluster):
 	case isServing && quarantine != nil && !quarantine.permanent:
 		return quarantine
 	case isServing && cluster == t.primary:
@@ -131,8 +143,8 @@ func (t *tick) checkOverride(cluster *observedCluster, destroyed kv.ClusterName)
 		return refusePermanently("cutover status", "cluster %s is %s, and holds no copy of the site's keyspace",
 			cluster.Name, cluster.getPhase())
 	}
-	return cmp.Or(t.checkStatement(cluster, destroyed), t.checkNoWitness(cluster, destroyed),
-		cluster.checkLockDelaySupport())
+	return cmp.Or(t.checkStatement(cluster, step.Destroyed), t.checkNoWitness(cluster, step.Destroyed),
+		t.checkLockDelay(cluster, step))
 }
 
 // fenceBeforeOverride reports whether other is known to serve nothing, and to refuse every transition decided so far.
@@ -147,7 +159,7 @@ func (t *tick) fenceBeforeOverride(other *observedCluster) bool {
 	}
 	switch status := t.probeCluster(other, generation); {
 	case status == nil:
-	case !status.Control.HoldsCopy():
+	case !status.Control.HoldsCopy() && !status.Control.IsRestoring():
 		return true
 	case status.Control.Phase == replication.PhaseFenced &&
 		max(status.Control.Configuration.Epoch, status.Control.LaterEpoch) >= decided:
@@ -157,12 +169,22 @@ func (t *tick) fenceBeforeOverride(other *observedCluster) bool {
 		t.decide(DecisionAdvance, "fencing cluster %s before the takeover", other.Name)
 		return false
 	default:
-		fence := status.Control.NewFence()
-		fence.LaterEpoch = decided
-		t.executeCommand(&t.fenceSenders[other.role], 0, repeatInterval, other,
-			replication.Command{Fence: fence, Generation: generation})
+		command := newOverrideFence(status, decided)
+		command.Generation = generation
+		t.executeCommand(&t.fenceSenders[other.role], 0, repeatInterval, other, *command)
 	}
 	t.waitForConfirmation("cluster %s has not confirmed its fence%s", other.Name,
 		t.fenceSenders[other.role].describeError())
 	return false
+}
+
+// newOverrideFence returns the command after which the cluster that reported status cannot become the primary up to
+// epoch. It erases an unfinished restore, whose command may be suspended before its last step.
+func newOverrideFence(status *replication.Status, epoch replication.Epoch) *replication.Command {
+	if status.Control.IsRestoring() {
+		return &replication.Command{Discard: new(status.GetCopy().History.Position)}
+	}
+	fence := status.Control.NewFence()
+	fence.LaterEpoch = epoch
+	return &replication.Command{Fence: fence}
 }

@@ -28,8 +28,8 @@ func (f *observedSite) checkProof() *refusal {
 			isNewSite && cluster.latest.Control.IsUsable() {
 			continue
 		}
-		next := fmt.Sprintf("bring back cluster %s; or %s, which continues without the writes that only %s holds",
-			other.Name, f.formatRecoverCommand(cluster), other.Name)
+		next := fmt.Sprintf("bring back cluster %s; or %s, which continues without the writes that only %s holds%s",
+			other.Name, f.formatRecoverCommand(cluster), other.Name, cluster.describeLockDelay())
 		switch {
 		case other.isHealthy():
 			isPrimaryLost := !f.needsReconciliation() && !f.dependsOnBothClusters() && other == f.primary &&
@@ -59,11 +59,12 @@ func (f *observedSite) describeOverride(cluster *observedCluster) string {
 	command, end, shared := f.formatRecoverCommand(cluster), cluster.latest.GetCopy().History.Position,
 		cluster.latest.Acknowledged
 	if shared.Sequence >= end.Sequence {
-		return fmt.Sprintf("%s, which continues without any write after revision %d", command, end.Revision)
+		return fmt.Sprintf("%s, which continues without any write after revision %d%s", command, end.Revision,
+			cluster.describeLockDelay())
 	}
 	return fmt.Sprintf(
 		"%s, which continues from a fork: it may lack any write after revision %d, and brings back its own up to "+
-			"revision %d", command, shared.Revision, end.Revision)
+			"revision %d%s", command, shared.Revision, end.Revision, cluster.describeLockDelay())
 }
 
 // isAsyncPrimaryLost reports whether writes wait for a primary that only the operator can give up, and none of whose
@@ -85,10 +86,11 @@ func (f *observedStatus) checkVerification() *refusal {
 		}
 		const reason = "cluster %s has restarted, and serves nothing until the orchestrator verifies its disks"
 		if !f.orchestrator.HasLeader {
-			return refuseTemporarily(
-				fmt.Sprintf("start the orchestrator; or %s --without-orchestrator, which ends the migration "+
-					"and continues without the writes that only %s holds", f.formatRecoverCommand(cluster),
-					f.getOtherCluster(cluster).Name), reason, cluster.Name)
+			next := "start the orchestrator"
+			if override := f.describeStandaloneOverride(cluster.Name); override != "" {
+				next += "; or " + override
+			}
+			return refuseTemporarily(next, reason, cluster.Name)
 		}
 		if f.orchestrator.Orchestration == nil {
 			return refuseTemporarily(resume, reason, cluster.Name)
@@ -97,7 +99,11 @@ func (f *observedStatus) checkVerification() *refusal {
 	switch {
 	case f.orchestrator.HasLeader && f.orchestrator.Orchestration != nil ||
 		f.configuration.Mode != replication.ModeSync:
-		return cmp.Or(f.checkProof(), f.checkCopyExists())
+		failed := f.checkProof()
+		if failed != nil && !f.orchestrator.HasLeader {
+			failed.next = "start the orchestrator, which an override needs too; then " + failed.next
+		}
+		return cmp.Or(failed, f.checkCopyExists())
 	case f.describeWriteBlock() == "":
 		return nil
 	case f.orchestrator.HasLeader:

@@ -2,10 +2,8 @@ package core
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/kv"
 )
 
 const olderLogMessage = "the orchestrator's log is older than the clusters, " +
@@ -105,7 +103,7 @@ func (f *observedSite) checkPlanIsCurrent() *refusal {
 	}
 	describeRemedy := func(cluster *observedCluster) string {
 		return "bring back that cluster, and run cutover resume --replace-plan with a plan that names it; only if " +
-			"it is lost for good, " + f.formatRecoverCommand(cluster)
+			"it is lost for good, restore a later backup, or run " + f.describeOverride(cluster)
 	}
 	if recorded := f.getRecordedEpoch(); recorded > max(f.record.Transition.To.Epoch,
 		f.getObservedConfiguration().Epoch) {
@@ -138,13 +136,9 @@ func (f *observedSite) isLinkedToEndpoints(link *replication.Link, cluster *obse
 func (f *observedSite) checkNoLaterMigration() *refusal {
 	for _, cluster := range []*observedCluster{f.source, f.target} {
 		control, other := &cluster.latest.Control, f.getOtherCluster(cluster)
-		peer := control.Configuration.Primary
-		if peer == cluster.Name && control.Link.State != replication.LinkNone {
-			peer = control.Link.GetPeer(cluster.Name).Name
-		}
+		peer := control.FindUnplannedCluster(cluster.Name, other.Name)
 		isNewest := cluster.getEpoch() > max(other.getEpoch(), f.record.Transition.To.Epoch)
-		if isNewest && f.holdsCopy(cluster, cluster.latest) &&
-			!slices.Contains([]kv.ClusterName{"", cluster.Name, other.Name}, peer) {
+		if isNewest && f.holdsCopy(cluster, cluster.latest) && peer != "" {
 			if f.predatesPreviousRetire() {
 				return refuseTemporarily(
 					"use the plan of that migration; or, if it was retired, stop its source and run "+

@@ -267,6 +267,8 @@ func (s *simulation) newSubmission(text string) Submission {
 		step.Group, step.AbandonsSource = "", true
 	}
 	if action == string(ActionRecover) {
+		argument, ttl, _ := strings.Cut(argument, " --longest-ttl ")
+		step.LongestTTL, _ = time.ParseDuration(ttl) // It is 0 without the flag.
 		primary, destroyed, _ := strings.Cut(strings.TrimPrefix(argument, "--primary "), " --destroyed ")
 		step.Group, step.Primary, step.Destroyed = "", kv.ClusterName(primary), kv.ClusterName(destroyed)
 	}

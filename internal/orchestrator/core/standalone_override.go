@@ -8,6 +8,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // StandaloneTakeover is the override for a site without an orchestrator.
@@ -18,12 +19,14 @@ type StandaloneTakeover struct {
 	// Fence, unless nil, must first have taken effect on the cluster Other; see CheckFenced.
 	Other Role
 	Fence *replication.Command
+	// Delay must pass before either command is sent; see replication.GetEpochDelay.
+	Delay time.Duration
 }
 
 // CheckFenced returns nil if status, the answer to o.Fence, shows that the other cluster cannot become the primary.
 func (o *StandaloneTakeover) CheckFenced(status *replication.Status) error {
-	if control := &status.Control; control.Phase != replication.PhaseFenced ||
-		control.LaterEpoch < o.Fence.Fence.LaterEpoch {
+	if control := &status.Control; control.Phase != replication.PhaseEmpty &&
+		(control.Phase != replication.PhaseFenced || control.LaterEpoch < o.Takeover.Transition.To.Epoch) {
 		return fmt.Errorf("cluster %s is %s at epoch %d, expected fenced", status.Cluster, describePhase(status),
 			control.Configuration.Epoch)
 	}
@@ -31,7 +34,7 @@ func (o *StandaloneTakeover) CheckFenced(status *replication.Status) error {
 }
 
 // NewStandaloneTakeover returns the commands of step, an ActionRecover with a Primary that is unverified or fenced.
-// The result is nil if an earlier override has had that effect.
+// The result is nil if that cluster is the standalone primary already, and needs no longer lock delay.
 func NewStandaloneTakeover(
 	now time.Time, site plan.Site, observation Observation, step Step,
 ) (*StandaloneTakeover, error) {
@@ -47,11 +50,12 @@ func NewStandaloneTakeover(
 		return nil, errors.New(failed.reason)
 	}
 	other, control := f.getOtherCluster(cluster), &cluster.latest.Control
+	isStandalonePrimary := control.IsPrimary(cluster.Name) &&
+		control.Configuration.Mode == replication.ModeStandalone && cluster.getEpoch() > other.getEpoch()
 	switch {
-	case control.IsPrimary(cluster.Name) && control.Configuration.Mode == replication.ModeStandalone &&
-		cluster.getEpoch() > replication.OverrideEpochStep && cluster.getEpoch() > other.getEpoch():
+	case isStandalonePrimary && !f.needsLongerLockDelay(cluster, step):
 		return nil, nil
-	case !control.HoldsCopy() || control.IsUsable():
+	case !isStandalonePrimary && (!control.HoldsCopy() || control.IsUsable()):
 		return nil, fmt.Errorf("cluster %s is %s, expected unproven or fenced", cluster.Name,
 			describePhase(cluster.latest))
 	case other.latest.Control.IsPrimary(other.Name):
@@ -64,7 +68,7 @@ func NewStandaloneTakeover(
 	if failed := f.checkNoWitness(cluster, step.Destroyed); failed != nil {
 		return nil, fmt.Errorf("%s; %w", failed.reason, ErrOtherClusterMayRun)
 	}
-	if failed := cluster.checkLockDelaySupport(); failed != nil {
+	if failed := f.checkLockDelay(cluster, step); failed != nil {
 		return nil, fmt.Errorf("%s", failed)
 	}
 	transition := replication.Transition{
@@ -72,10 +76,23 @@ func NewStandaloneTakeover(
 		To: replication.Configuration{Epoch: f.getOverrideEpoch(now, cluster), Primary: cluster.Name},
 	}
 	override := &StandaloneTakeover{Cluster: cluster.role, Takeover: &replication.Command{Transition: &transition},
-		Other: other.role}
-	if other.isHealthy() && f.holdsCopy(other, other.latest) {
-		override.Fence = &replication.Command{Fence: other.latest.Control.NewFence()}
-		override.Fence.Fence.LaterEpoch = transition.To.Epoch
+		Other: other.role, Delay: replication.GetEpochDelay(now, f.getHighestEpoch())}
+	if other.isHealthy() && (f.holdsCopy(other, other.latest) || other.latest.Control.IsRestoring()) {
+		override.Fence = newOverrideFence(other.latest, transition.To.Epoch)
 	}
 	return override, nil
+}
+
+// describeStandaloneOverride returns the command and the effect of a takeover by the cluster called name, or "" if
+// NewStandaloneTakeover would refuse it. The time only sets the takeover's epoch.
+func (f *observedSite) describeStandaloneOverride(name kv.ClusterName) string {
+	observation := Observation{RoleSource: f.source.views, RoleTarget: f.target.views, RoleGateway: f.gateways}
+	direct := newObservedSite(f.site, plan.Settings{}, Record{}, observation)
+	cluster, _ := direct.findCluster(name)
+	step := direct.newOverride(cluster)
+	if override, err := NewStandaloneTakeover(time.Time{}, f.site, observation, step); override == nil || err != nil {
+		return ""
+	}
+	return fmt.Sprintf("cutover %s --without-orchestrator, which ends the migration and continues without the writes "+
+		"that only %s holds%s", step, direct.getOtherCluster(cluster).Name, cluster.describeLockDelay())
 }

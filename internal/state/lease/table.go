@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tidwall/btree"
 	"github.com/zeebo/xxh3"
 
 	"github.com/zorvanne/cutover/internal/replication"
@@ -43,6 +44,8 @@ type Table struct {
 	groups   map[replication.LeaseGroup]*group
 	digest   uint64
 	deferral Deferral
+	// countByTTL counts the leases of each TTL in seconds.
+	countByTTL btree.Map[int64, int]
 }
 
 // record is a lease with the state that is not replicated.
@@ -139,6 +142,21 @@ func (t *Table) Put(lease replication.Lease) {
 	}
 	t.groups[lease.Group].byDeadline.Set(deadlineEntry{lease.Deadline, lease.ID})
 	t.digest += hashLease(lease)
+	t.countTTL(lease.TTLSeconds, 1)
+}
+
+func (t *Table) countTTL(ttlSeconds int64, difference int) {
+	if count, _ := t.countByTTL.Get(ttlSeconds); count+difference == 0 {
+		t.countByTTL.Delete(ttlSeconds)
+	} else {
+		t.countByTTL.Set(ttlSeconds, count+difference)
+	}
+}
+
+// GetLongestTTL returns 0 if there is no lease.
+func (t *Table) GetLongestTTL() time.Duration {
+	ttlSeconds, _, _ := t.countByTTL.Max()
+	return time.Duration(ttlSeconds) * time.Second
 }
 
 // Renew restarts the TTL of a lease, if it exists. It never shortens the lease. It ignores a renewal
@@ -173,6 +191,7 @@ func (t *Table) Delete(id kv.LeaseID) {
 			delete(t.groups, lease.Group)
 		}
 		t.digest -= hashLease(lease.Lease)
+		t.countTTL(lease.TTLSeconds, -1)
 	}
 }
 

@@ -123,6 +123,7 @@ func (h *Health) FillStatus(now time.Time, v *state.View, status *replication.St
 	status.Visible, status.Acknowledged, status.Compaction = v.GetVisible(), v.GetPeerPosition(), v.GetCompaction()
 	status.Serving, status.Lag, status.PeerContactAge = h.isServing, h.GetLag(now), h.GetContactAge(now)
 	status.RetainedBytes, status.LockDelay = v.RetainedBytes, v.Control.GetRemainingLockDelay(v.LeaseClock)
+	status.LongestTTL = v.LongestTTL
 	if v.PinnedSeed != nil {
 		status.PinnedSeed = v.PinnedSeed.Header.Control.Link.SeedID
 	}
