@@ -106,6 +106,11 @@ func TestProgressRequestsShareTheScansOfALargeSession(t *testing.T) {
 	for id := range kv.WatchID(watchCount) {
 		s.attachWatch(session, id+1, fmt.Sprint("idle/", id))
 	}
+	for caughtUpCount := 0; caughtUpCount < watchCount; {
+		update, err := session.Receive(s.ctx)
+		testsupport.RequireNoError(t, err)
+		caughtUpCount += len(update.CaughtUp)
+	}
 	start := time.Now()
 	for range 1 + requestCount {
 		testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{RequestProgress: true}))

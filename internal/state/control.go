@@ -42,7 +42,7 @@ func (m *Machine) applyControl(logged *Command) *kv.Error {
 		m.compareCopy(command.Compare)
 	case command.Fence != nil:
 		m.fence(command.Fence)
-	case command.Freeze != 0 && m.control.GetFeatureVersion() >= version.Version4:
+	case command.Freeze != 0 && m.control.GetFeatureVersion() >= version.Version5:
 		return m.freeze(command.Freeze)
 	case command.Discard != nil:
 		return m.discard(*command.Discard)

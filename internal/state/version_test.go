@@ -149,3 +149,13 @@ func TestWriteThatExaminesMillionsOfKeysIsRefusedFromVersion4(t *testing.T) {
 	requireCode(t, applyWrite(compareCount), kv.CodeReplyTooLarge)
 	requireEqual(t, "error at the limit", applyWrite(compareCount-1).Error, nil)
 }
+
+// A replica of v0.3.0 supports version 4, and skips the command.
+func TestFreezeNeedsVersion5(t *testing.T) {
+	for number, isRefusedAsUnknown := range map[version.Number]bool{version.Version4: true, version.Version5: false} {
+		machine, initialize := state.NewStandby("a"), &replication.Command{Init: &replication.InitCommand{Keyspace: 7}}
+		machine.Apply(&state.Command{Control: initialize, Upgrade: state.GetControlUpgrade(initialize, number)})
+		result := machine.Apply(&state.Command{Control: &replication.Command{Freeze: 7}})
+		requireEqual(t, "the command is unknown", result.Error.Code == kv.CodeInvalidRequest, isRefusedAsUnknown)
+	}
+}

@@ -10,4 +10,4 @@
 
 **Cost.** A progress request of a new watch waits one round trip to a node.
 
-**Test.** `TestWatchCatchesUpAfterItsEvents`.
+**Test.** `TestWatchCatchesUpAfterItsEvents`. `TestProgressRequestsShareTheScansOfALargeSession` took every update for an answer to its requests, so it now first receives those that list the watches.

@@ -10,4 +10,4 @@
 
 **Limit.** The keys of a v2 API that has been switched off cannot be read, by us or by any client.
 
-**Test.** `TestSourceWithTheV2APIIsRefusedBeforeTheSeed`.
+**Tests.** `TestSourceWithTheV2APIIsRefused` and `TestFirstSeedIsRefusedByTheInspection`.

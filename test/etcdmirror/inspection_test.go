@@ -165,3 +165,15 @@ func TestPeersInAnotherOrderAreRefused(t *testing.T) {
 		return err != nil && strings.Contains(err.Error(), "must be the advertised addresses")
 	})
 }
+
+func TestFirstSeedIsRefusedByTheInspection(t *testing.T) {
+	s := startWholeSite(t, false, false)
+	_, err := s.connectClient(s.planned.Source.Endpoints).Put(t.Context(), protocol.ReservedStart+"own", "value")
+	testsupport.RequireNoError(t, err)
+	if output, err := s.tryCommand("seed"); err == nil || !strings.Contains(output, "reserved keys") {
+		t.Errorf("seed returned %v and %q, expected a refusal that names the reserved key", err, output)
+	}
+	if epoch := s.newEpochReader(protocol.Source)(); epoch.Seed != 0 {
+		t.Errorf("the source is at the epoch %+v, expected no seed", epoch)
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +16,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -129,6 +134,24 @@ func TestOldReleaseGetsNoTransactionUnlessItsMigrationHasBegun(t *testing.T) {
 		} else if cause := client.GetProbeErrors(); !errors.Is(err, ErrNotSent) || cause == nil ||
 			!strings.Contains(cause.Error(), "install "+test.expectedUpgrade) {
 			t.Errorf("%+v: the transaction returned %v and the probe %v, expected a refusal", test, err, cause)
+		}
+	}
+}
+
+func TestSourceWithTheV2APIIsRefused(t *testing.T) {
+	for statusCode, isRefused := range map[int]bool{http.StatusOK: true, http.StatusNotFound: false} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			writer.WriteHeader(statusCode)
+		}))
+		t.Cleanup(server.Close)
+		i := inspection{Connections: &Connections{}}
+		i.httpClients[protocol.Source] = newHTTPClient(plan.TLSFiles{}, network.DialTCP)
+		i.members[protocol.Source] = []inspectedMember{
+			{member: &member{address: server.Listener.Addr().String()}, status: &pb.StatusResponse{Version: "3.5.21"}},
+		}
+		testsupport.RequireNoError(t, i.checkV2API(t.Context(), protocol.Source))
+		if len(i.findings) != 1 || (i.findings[0].Remedy != "") != isRefused {
+			t.Errorf("status %d gave the findings %+v, expected a refusal: %t", statusCode, i.findings, isRefused)
 		}
 	}
 }
