@@ -144,14 +144,33 @@ func injectAfter(delay time.Duration, inject func() (undo func())) (undo func())
 	return func() { (<-injected)() }
 }
 
+// pauseProcess records the pause of etcd's leader if its cluster is the primary, or is being sealed as that.
 func (r *auditRun) pauseProcess(process *testbed.Process) (resume func()) {
+	// sealDelay covers a seal that is in flight, and its poll. One that is sent later must wait for the paused member.
+	const sealDelay = 300 * time.Millisecond
+	isPrimary := func() bool {
+		latest := r.getLatestConfiguration(testbed.RoleSource)
+		if target := r.getLatestConfiguration(testbed.RoleTarget); target.Epoch > latest.Epoch {
+			latest = target
+		}
+		return string(latest.Primary) == string(process.Role)
+	}
+	isLeader, wasPrimary, isSealed := process.Etcd != nil && r.isLeader(process), isPrimary(), make(chan bool, 1)
 	start, resumeProcess := r.recorder.getTime(), testbed.Processes{process}.Pause()
+	time.AfterFunc(sealDelay, func() { isSealed <- isPrimary() })
 	return func() {
-		if pause := (faultRecord{Start: start, End: r.recorder.getTime()}); process.Etcd != nil {
+		pause := faultRecord{Start: start, End: r.recorder.getTime()}
+		if isLeader && pause.End-pause.Start > sealDelay && (wasPrimary || <-isSealed) {
 			r.recorder.updateRecord(func(r *record) { r.MemberPauses = append(r.MemberPauses, pause) })
 		}
 		resumeProcess()
 	}
+}
+
+func (r *auditRun) isLeader(process *testbed.Process) bool {
+	index := slices.Index(r.testbed.Select(0, process.Role), process)
+	status := r.monitor.Sites[0].GetView(process.Role).Nodes[index].Status
+	return status != nil && status.IsLeader
 }
 
 // listGatewayProcesses returns the processes at the addresses of ListGateways, in that order.

@@ -222,7 +222,7 @@ type record struct {
 	Holds              []lockHold
 	Leases             []leaseRecord
 	Faults             []faultRecord
-	// MemberPauses has the faults that paused one member of etcd.
+	// MemberPauses has the faults that paused the leader of an etcd primary.
 	MemberPauses []faultRecord
 	// FaultsSince is the Unix time in microseconds at which faults were first allowed, or 0.
 	FaultsSince int64

@@ -12,28 +12,33 @@ import (
 	"github.com/zorvanne/cutover/internal/network"
 )
 
-// startEtcdProxies puts each etcd member's traffic through its gate until ctx ends, since etcd takes no fault commands.
-func (t *Testbed) startEtcdProxies(ctx context.Context) error {
+// addEtcdProxies puts each etcd member's traffic through its gate until ctx ends, since etcd takes no fault commands.
+func (t *Testbed) addEtcdProxies(ctx context.Context) {
 	for _, process := range t.Processes {
-		if process.Etcd == nil {
-			continue
+		if process.Etcd != nil {
+			process.openProxies = func() error { return t.openProxies(ctx, process) }
 		}
-		for index, addresses := range process.Etcd.Listeners {
-			listener, err := net.Listen("tcp", addresses.Advertised)
-			if err != nil {
-				return fmt.Errorf("proxy of %s: %w", process.Name, err)
-			}
-			context.AfterFunc(ctx, func() { listener.Close() })
-			t.tasks.Go(func() {
-				for {
-					connection, err := listener.Accept()
-					if err != nil {
-						return
-					}
-					t.tasks.Go(func() { t.proxyConnection(ctx, connection, process, index) })
+	}
+}
+
+// openProxies listens until the process stops, so a member that is down refuses connections. It needs process.mutex.
+func (t *Testbed) openProxies(ctx context.Context, process *Process) error {
+	for index, addresses := range process.Etcd.Listeners {
+		listener, err := net.Listen("tcp", addresses.Advertised)
+		if err != nil {
+			return fmt.Errorf("proxy of %s: %w", process.Name, err)
+		}
+		process.proxyListeners = append(process.proxyListeners, listener)
+		context.AfterFunc(ctx, func() { listener.Close() })
+		t.tasks.Go(func() {
+			for {
+				connection, err := listener.Accept()
+				if err != nil {
+					return
 				}
-			})
-		}
+				t.tasks.Go(func() { t.proxyConnection(ctx, connection, process, index) })
+			}
+		})
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"slices"
 	"sync"
 	"syscall"
@@ -25,6 +26,8 @@ type Process struct {
 	cores *unix.CPUSet
 	// gate applies the network faults of an etcd member.
 	gate fault.Gate
+	// openProxies is nil unless the process is an etcd member behind proxies.
+	openProxies func() error
 
 	mutex sync.Mutex
 	// child is nil while the process is down.
@@ -37,6 +40,8 @@ type Process struct {
 	coreLimits  []int
 	network     map[fault.Class]networkFault
 	armedPoints map[string][]*Trigger
+	// proxyListeners are open while the child runs.
+	proxyListeners []net.Listener
 }
 
 type networkFault struct {
@@ -49,6 +54,11 @@ func (p *Process) start() error {
 	binary, arguments := p.binary, append(slices.Clone(p.Arguments), "--supervised")
 	if p.Etcd != nil {
 		binary, arguments = p.Etcd.Binary, p.Arguments
+	}
+	if p.openProxies != nil {
+		if err := p.openProxies(); err != nil {
+			return err
+		}
 	}
 	child, err := StartChild(binary, arguments, p.LogPath, p.readReports)
 	if err != nil {
@@ -102,6 +112,10 @@ func (p *Process) stop() {
 		p.endedUsage = p.getUsageLocked()
 		p.child = nil
 	}
+	for _, listener := range p.proxyListeners {
+		listener.Close()
+	}
+	p.proxyListeners = nil
 }
 
 func (p *Process) readReports(output io.Reader) {

@@ -94,9 +94,7 @@ func startProcesses(config Config, reportFailure func(error)) (*Testbed, error) 
 		t.Processes = append(t.Processes, process)
 	}
 	if config.ProxiesEtcd {
-		if err := t.startEtcdProxies(ctx); err != nil {
-			return nil, errors.Join(err, t.Close())
-		}
+		t.addEtcdProxies(ctx)
 	}
 	for _, process := range t.Processes {
 		if process.isDeferred {
