@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -115,6 +117,47 @@ func TestRenewalsOfAnEndedLeaseDoNotKeepItsID(t *testing.T) {
 		}
 		return err == nil
 	})
+}
+
+// hookedCluster calls afterRevoke once, between a revocation and its answer.
+type hookedCluster struct {
+	etcd.Cluster
+	afterRevoke func()
+}
+
+func (c hookedCluster) Revoke(ctx context.Context, leaseID int64) error {
+	defer c.afterRevoke()
+	return c.Cluster.Revoke(ctx, leaseID)
+}
+
+func TestRevocationEndsOneLeaseAcrossAStep(t *testing.T) {
+	for name, step := range map[string]func(*realSite){
+		"handover": (*realSite).handOver,
+		"preparation": func(s *realSite) {
+			s.runCommand(protocol.Source, replication.Command{
+				Prepare: &replication.PrepareCommand{Epoch: s.configuration.Epoch, Level: replication.PreparationSync}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, _ := startMirroredSite(t, 1)
+			lease, paused := s.grantLease(protocol.Lease{ID: 1, TTL: 60}), &etcd.Gateway{Site: s.connect().Site}
+			afterRevoke := sync.OnceFunc(func() {
+				s.grantLease(lease)
+				step(s)
+			})
+			for side, cluster := range paused.Clusters {
+				paused.Clusters[side] = hookedCluster{cluster, afterRevoke}
+			}
+			s.startTasks(len(sides), func(ctx context.Context, index int) { paused.PollEpoch(ctx, sides[index]) })
+			err := paused.Revoke(t.Context(), lease.ID)
+			if err != nil && (name != "handover" || !errors.Is(err, etcd.ErrUnknownOutcome)) {
+				t.Errorf("the revocation returned %v", err)
+			}
+			if !s.clusters[s.getPrimary()].hasLease(lease.ID) {
+				t.Error("the revocation has also ended the next lease with its id")
+			}
+		})
+	}
 }
 
 func TestRetireDoesNotSpreadTheDeadlines(t *testing.T) {

@@ -260,7 +260,12 @@ func (g *Gateway) checkLease(ctx context.Context, epoch protocol.Epoch, leaseID 
 // Revoke ends a lease. etcd cannot fence that, so one that arrives after a handover is a stray revision.
 func (g *Gateway) Revoke(ctx context.Context, leaseID int64) error {
 	hasExisted := false
+	// revokedEpoch is the one in which etcd has applied the revocation, or nil. Another could end the id's next lease.
+	var revokedEpoch *protocol.Epoch
 	return g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) error {
+		if revokedEpoch != nil && revokedEpoch.Tenure == epoch.Tenure {
+			return g.confirmResult(ctx, epoch, nil)
+		}
 		if epoch.Mode == protocol.ModeDraining {
 			return errRetry
 		}
@@ -272,6 +277,8 @@ func (g *Gateway) Revoke(ctx context.Context, leaseID int64) error {
 			return nil
 		case !exists:
 			return rpctypes.ErrGRPCLeaseNotFound
+		case revokedEpoch != nil:
+			return fmt.Errorf("%w: the next primary has a lease with this id", ErrUnknownOutcome)
 		case g.GetEpoch() != epoch:
 			return errRetry
 		}
@@ -283,6 +290,7 @@ func (g *Gateway) Revoke(ctx context.Context, leaseID int64) error {
 		case err != nil:
 			return errRetry
 		}
+		revokedEpoch = &epoch
 		return g.confirmResult(ctx, epoch, nil)
 	})
 }
