@@ -39,7 +39,10 @@ Run it once, by hand: a script that ran it at each start would hide the loss of 
 With a plan it is refused while the plan pins a keyspace, the target holds one or the orchestrator knows one.
 It then gives the plan to the orchestrator, which verifies each restart of the source until a cancel.
 --endpoints is for a cluster that has no migration yet, and checks only that cluster.
-On a cluster that already holds a keyspace it changes nothing.`,
+On a cluster that already holds a keyspace it changes nothing.
+
+On a source with version etcd it keeps the data, and adds one reserved key: the id of a new migration.
+Copy that id into the plan before you start the gateways and bridges.`,
 		Example: "  cutover init --plan plan.yaml\n  cutover init --endpoints 127.0.0.1:2379 --protocol v1",
 		Args:    cobra.NoArgs,
 		RunE:    func(command *cobra.Command, _ []string) error { return options.runInit(command) },
@@ -71,8 +74,8 @@ func (o *initOptions) runInit(command *cobra.Command) error {
 		return o.initializeEndpoints(command)
 	}
 	migration, sites, err := o.loadSites(false)
-	if err == nil {
-		err = refuseEtcdSite(sites[0], "its source needs no init")
+	if err == nil && sites[0].IsEtcd() {
+		return o.initializeEtcdSite(command, sites[0])
 	}
 	if err == nil {
 		err = requireSources(sites...)

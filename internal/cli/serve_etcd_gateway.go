@@ -48,8 +48,8 @@ func serveEtcdGateway(command *cobra.Command, options gatewayOptions, site plan.
 	listener, tlsConfig := credentials.WrapEtcdListener(listener, site.Name, logger)
 	server := etcdgateway.NewServer(etcdgateway.Config{
 		SiteName: site.Name, Own: own, Gateways: site.Gateways, Clients: connections.Clients, TLS: tlsConfig,
-		ProgressInterval: options.progressInterval,
-		Logger:           logger,
+		Migration: connections.Migration, ProgressInterval: options.progressInterval,
+		Logger: logger,
 	})
 	exporter.SetSource(func() metrics.Snapshot {
 		return metrics.EtcdGateway{Site: site, Status: server.GetStatus(), IsServing: server.IsServing()}

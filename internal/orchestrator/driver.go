@@ -60,8 +60,8 @@ func (d *siteDriver) run(ctx context.Context) {
 	var results []core.Result
 	for {
 		current := d.server.log.getSnapshot()
-		if planned := current.Sites[d.site.Name].Site; !planned.Source.Equal(d.site.Source) ||
-			!planned.Target.Equal(d.site.Target) || !slices.Equal(planned.ListGateways(), d.site.ListGateways()) {
+		if planned := current.Sites[d.site.Name].Site; !planned.HasSameClusters(d.site) ||
+			!slices.Equal(planned.ListGateways(), d.site.ListGateways()) {
 			return
 		}
 		output := d.machine.Tick(core.Input{

@@ -56,7 +56,7 @@ func (s *server) recordClusters(ctx context.Context, site plan.Site, recorder *s
 	observer.WaitForAnswers(ctx)
 	for ctx.Err() == nil {
 		state := s.log.getSnapshot().Sites[site.Name]
-		if !state.Site.Source.Equal(site.Source) || !state.Site.Target.Equal(site.Target) {
+		if !state.Site.HasSameClusters(site) {
 			return
 		}
 		var progress core.Progress

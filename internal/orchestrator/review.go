@@ -32,8 +32,7 @@ func (s *server) observeSites(ctx context.Context, sites []plan.Site) map[string
 	defer cancel()
 	observers := map[string]*Observer{}
 	for _, site := range sites {
-		if driver, found := s.getDriver(site.Name); found && driver.site.Source.Equal(site.Source) &&
-			driver.site.Target.Equal(site.Target) {
+		if driver, found := s.getDriver(site.Name); found && driver.site.HasSameClusters(site) {
 			observers[site.Name] = driver.observer
 			continue
 		}

@@ -137,6 +137,7 @@ func (v *validator) checkEtcdSite(path fieldPath, site Site) {
 	tlsPath := path.appendKey("gateway_tls")
 	if !site.IsEtcd() {
 		v.require(site.GatewayTLS == TLSFiles{}, tlsPath, "it applies only to version etcd")
+		v.require(site.Migration == 0, path.appendKey("migration"), "it applies only to a source with version etcd")
 		return
 	}
 	v.require(site.GatewayTLS == TLSFiles{} || site.GatewayTLS.Cert != "", tlsPath, "cert is required")

@@ -35,6 +35,8 @@ type Site struct {
 	Name string `yaml:"name" json:"name"`
 	// Keyspace, unless 0, is the only one that gateways and the kv commands use. It is no part of the running plan.
 	Keyspace kv.KeyspaceID `yaml:"keyspace,omitempty" json:"-"`
+	// Migration is the id that init has given to a migration from etcd. It is 0 for one that v0.3.0 has begun.
+	Migration uint64 `yaml:"migration,omitempty" json:"migration,omitempty,string"`
 	// Source, and Bridges with it, may be omitted after a retire.
 	Source  Cluster  `yaml:"source,omitempty" json:"source,omitzero"`
 	Target  Cluster  `yaml:"target" json:"target"`
@@ -89,6 +91,11 @@ func (p *Plan) GetSite(name string) (Site, error) {
 			fmt.Errorf("the plan has %d sites; select one with --site: %s", len(names), strings.Join(names, ", "))
 	}
 	return Site{}, fmt.Errorf("the plan has no site %q; its sites are: %s", name, strings.Join(names, ", "))
+}
+
+// HasSameClusters reports whether the processes of s and of other would accept the same clusters.
+func (s Site) HasSameClusters(other Site) bool {
+	return s.Source.Equal(other.Source) && s.Target.Equal(other.Target) && s.Migration == other.Migration
 }
 
 // HasSource is false if the plan has dropped the site's retired source.

@@ -51,6 +51,11 @@ type AdapterStatus struct {
 	HoldsCompactions bool `field:"5" json:"holds_compactions,omitempty"`
 	// IsFrozen is true if the cluster refuses every write, so that Strays is final once it is complete.
 	IsFrozen bool `field:"6" json:"is_frozen,omitempty"`
+	// IsForeign is true if the cluster lacks the plan's migration id, and IsReverted if it has restarted from older data.
+	IsForeign  bool `field:"7" json:"is_foreign,omitempty"`
+	IsReverted bool `field:"8" json:"is_reverted,omitempty"`
+	// LacksUsableID is true unless a migration from this cluster may begin with the plan's migration id.
+	LacksUsableID bool `field:"9" json:"lacks_usable_id,omitempty"`
 	// GatewayProblem says why the gateways could not serve from this cluster, or is empty.
 	GatewayProblem string `field:"4" json:"gateway_problem,omitempty"`
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/hoststat"
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -45,6 +46,7 @@ func BenchmarkEtcdGateway(b *testing.B) {
 	s := &gatewayBenchmark{etcdSite: newEtcdSite(b, 1), value: strings.Repeat("x", 256)}
 	s.startMember(0, 0, false, "--quota-backend-bytes", fmt.Sprint(8<<30))
 	s.waitForEndpoints(s.Source.Endpoints...)
+	testsupport.RequireNoError(b, testbed.InitializeEtcdSource(b.Context(), s.Site))
 	s.preload(b)
 	for _, phase := range []struct {
 		name        string

@@ -46,8 +46,9 @@ type etcdSite struct {
 	directory, planPath string
 	orchestrator        string
 	// members is indexed by cluster, source first.
-	members  [2][]*program
-	gateways []*program
+	members       [2][]*program
+	gateways      []*program
+	isInitialized bool
 }
 
 // newEtcdSite starts no process.
@@ -57,7 +58,7 @@ func newEtcdSite(t testing.TB, memberCount int) *etcdSite {
 		t: t, directory: t.TempDir(), orchestrator: subnet + "1:2400", gateways: make([]*program, memberCount),
 	}
 	files := writeCertificate(t, s.directory, subnet)
-	s.Site = plan.Site{Name: "main", GatewayTLS: files, Bridges: []plan.Bridge{{Name: "bridge-1"}},
+	s.Site = plan.Site{Name: "main", Migration: 1, GatewayTLS: files, Bridges: []plan.Bridge{{Name: "bridge-1"}},
 		Source: plan.Cluster{Name: "old"}, Target: plan.Cluster{Name: "new"}}
 	for side, cluster := range []*plan.Cluster{&s.Source, &s.Target} {
 		cluster.Version, cluster.TLS, s.members[side] = codec.Etcd, files, make([]*program, memberCount)
@@ -129,7 +130,12 @@ func (s *etcdSite) startMember(side, index int, isPublic bool, flags ...string) 
 	s.members[side][index] = startProgram(s.t, binary, append(defaults, flags...)...)
 }
 
+// startGateway first gives the source its migration id, if no gateway has run yet.
 func (s *etcdSite) startGateway(index int) {
+	if !s.isInitialized {
+		testsupport.RequireNoError(s.t, testbed.InitializeEtcdSource(s.t.Context(), s.Site))
+		s.isInitialized = true
+	}
 	s.gateways[index] = startProgram(s.t, os.Args[0], "serve", "gateway", "--plan", s.planPath,
 		"--name", s.Gateways[index].Name)
 }
@@ -138,6 +144,8 @@ func (s *etcdSite) startGateway(index int) {
 func (s *etcdSite) startSourceAndGateways(memberFlags ...string) *clientv3.Client {
 	for index := range s.Gateways {
 		s.startMember(0, index, false, memberFlags...)
+	}
+	for index := range s.Gateways {
 		s.startGateway(index)
 	}
 	s.waitForEndpoints(s.ListGateways()...)

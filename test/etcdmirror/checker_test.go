@@ -167,6 +167,9 @@ func (s *simulation) executeTxn(side protocol.Side, request *pb.TxnRequest) (*pb
 	response, err := cluster.executeTxn(request)
 	after := cluster.getState(side)
 	revision := after.Revision
+	if after.IsReverted && !s.expectsRevert {
+		s.reportViolation("false revert: the %s has been marked in epoch %+v", side, after.Epoch)
+	}
 	if after.Epoch != before.Epoch {
 		s.checkExposedLeases(side)
 	}

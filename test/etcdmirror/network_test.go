@@ -29,7 +29,7 @@ type process struct {
 }
 
 func (p *process) getSite() etcd.Site {
-	return etcd.Site{Clock: p,
+	return etcd.Site{Clock: p, Migration: migrationID,
 		Clusters: [2]etcd.Cluster{connection{p, protocol.Source}, connection{p, protocol.Target}}}
 }
 
@@ -172,6 +172,8 @@ func (c connection) Compact(ctx context.Context, revision int64) error {
 	_, err := call(ctx, c, nil, func(cluster *model) (any, error) { return nil, cluster.compactHistory(revision) })
 	return err
 }
+
+func (c connection) HasSkipped(context.Context, int64) (bool, error) { return false, nil }
 
 // Freeze reads the cluster and raises the alarm on one connection, which a restore closes.
 func (c connection) Freeze(ctx context.Context, standby protocol.State) error {

@@ -359,8 +359,8 @@ func (s *simulation) checkRetiredSite() {
 		s.reportViolation("disruption without a fault: %s", s.lastMessage)
 	}
 	s.sleep(time.Second)
-	if pairs := target.history[target.getRevision()].pairs; len(pairs)-len(listClientPairs(pairs)) != 1 {
-		s.reportViolation("no progress: the retire has left %d reserved keys, expected the epoch",
+	if pairs := target.history[target.getRevision()].pairs; len(pairs)-len(listClientPairs(pairs)) != 2 {
+		s.reportViolation("no progress: the retire has left %d reserved keys, expected the epoch and the identity",
 			len(pairs)-len(listClientPairs(pairs)))
 	}
 	ctx, cancel := context.WithCancel(s.ctx)

@@ -25,7 +25,7 @@ const (
 var (
 	clusterNames  = [2]kv.ClusterName{"old", "new"}
 	simulatedPlan = &plan.Plan{Sites: []plan.Site{{
-		Name:   siteName,
+		Name: siteName, Migration: migrationID,
 		Source: plan.Cluster{Name: clusterNames[0], Version: codec.Etcd, Endpoints: []string{"old:1"}},
 		Target: plan.Cluster{Name: clusterNames[1], Version: codec.Etcd, Endpoints: []string{"new:1"}},
 	}}, Settings: plan.Settings{}.ApplyDefaults()}

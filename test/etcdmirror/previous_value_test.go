@@ -47,7 +47,11 @@ func TestWatchHasThePreviousValuesThatEtcdOmitsAtItsStart(t *testing.T) {
 		}))
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(client.Close)
-	gateway := &etcd.Gateway{Site: etcd.Site{Clusters: [2]etcd.Cluster{client, client}, Clock: etcd.SystemClock{}}}
+	gateway := &etcd.Gateway{
+		Site: etcd.Site{Clusters: [2]etcd.Cluster{client, client}, Clock: etcd.SystemClock{}, Migration: migrationID},
+	}
+	_, err = gateway.CreateIdentity(t.Context(), migrationID)
+	testsupport.RequireNoError(t, err)
 	(&realSite{tb: t}).startTasks(len(sides), func(ctx context.Context, index int) {
 		gateway.PollEpoch(ctx, sides[index])
 	})
@@ -58,7 +62,7 @@ func TestWatchHasThePreviousValuesThatEtcdOmitsAtItsStart(t *testing.T) {
 		testsupport.RequireNoError(t, err)
 	}
 
-	for after, expected := range [][]string{1: {"", "first", "", ""}, 3: {"", ""}} {
+	for after, expected := range [][]string{2: {"", "first", "", ""}, 4: {"", ""}} {
 		if expected == nil {
 			continue
 		}

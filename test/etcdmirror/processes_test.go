@@ -190,11 +190,16 @@ func startSource(source, target *realCluster) *realSite {
 	s.clusters = [2]*realCluster{source, target}
 	s.clusters[protocol.Source].start()
 	s.director, s.gateway = &etcd.Director{Site: s.connect().Site}, &etcd.Gateway{Site: s.connect().Site}
+	s.createIdentity()
 	s.runTransition(replication.Attach, protocol.Source, replication.ModeAsync)
 	// A seed anchors the leases.
 	s.runCommand(protocol.Source, replication.Command{CloseLink: s.openSeed().Link.SeedID})
 	s.startTasks(len(sides), func(ctx context.Context, index int) { s.gateway.PollEpoch(ctx, sides[index]) })
 	return s
+}
+
+func (s *realSite) createIdentity() {
+	testsupport.RequireNoError(s.tb, testbed.InitializeEtcdSource(s.tb.Context(), s.describe()))
 }
 
 func (c *realCluster) describe(name kv.ClusterName) plan.Cluster {
@@ -206,7 +211,8 @@ func (c *realCluster) describe(name kv.ClusterName) plan.Cluster {
 }
 
 func (s *realSite) describe() plan.Site {
-	site := plan.Site{Source: s.clusters[0].describe(clusterNames[0]), Target: s.clusters[1].describe(clusterNames[1])}
+	site := plan.Site{Migration: migrationID,
+		Source: s.clusters[0].describe(clusterNames[0]), Target: s.clusters[1].describe(clusterNames[1])}
 	if s.clusters[protocol.Target].binary == v2Binary {
 		site.Target.Version, site.Target.Peers = codec.V2, nil
 	}

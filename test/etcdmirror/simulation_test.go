@@ -25,6 +25,9 @@ var (
 	violationPattern = flag.String("violation", "", "skip a few violations that do not match this regular expression")
 )
 
+// migrationID is in the plan of every site of this package.
+const migrationID = 7
+
 // maxSkippedSeedCount makes a mutation's violation one of its usual effects, and not that of any one seed.
 const maxSkippedSeedCount = 9
 
@@ -83,6 +86,8 @@ type simulation struct {
 	latency                time.Duration
 
 	hasSparseFaults bool
+	// expectsRevert is true once a script has reverted a cluster.
+	expectsRevert bool
 	// heldProposals arrive only after the next cleanup, when no anchor hides what they do.
 	heldProposals []func()
 
@@ -168,8 +173,8 @@ func (s *simulation) startClients() {
 	}
 }
 
-// runSeed returns the finished simulation.
-func runSeed(seed uint64, logf func(string, ...any)) *simulation {
+// newSimulation starts no process.
+func newSimulation(seed uint64, logf func(string, ...any)) *simulation {
 	s := &simulation{logf: logf, hasFaults: seed%8 != 0, stepCounts: map[string]int{}}
 	s.hasSparseFaults = (seed-1)/seedBlockSize%2 == 1
 	s.random = rand.New(rand.NewPCG(seed, 0))
@@ -177,6 +182,13 @@ func runSeed(seed uint64, logf func(string, ...any)) *simulation {
 	s.latency = 4*time.Millisecond + s.drawDuration(16*time.Millisecond)
 	s.seenTimes, s.exposedGrants = make([]time.Duration, 2), map[int64]*grantCall{}
 	s.clusters = [2]simulatedCluster{{model: newModel(), term: 1}, {model: newModel(), term: 1, isDestroyed: true}}
+	s.clusters[protocol.Source].createIdentity(migrationID)
+	return s
+}
+
+// runSeed returns the finished simulation.
+func runSeed(seed uint64, logf func(string, ...any)) *simulation {
+	s := newSimulation(seed, logf)
 	s.startServers()
 	s.startClients()
 	s.startTask(func() {
@@ -191,6 +203,16 @@ func runSeed(seed uint64, logf func(string, ...any)) *simulation {
 	s.runEvents()
 	s.checkObservations(s.clusters[s.getPrimary()].model)
 	return s
+}
+
+// createIdentity does what "cutover init" does.
+func (m *model) createIdentity(id protocol.MigrationID) {
+	response, _ := m.executeTxn(protocol.NewStateRequest(0))
+	_, request, err := protocol.PlanIdentity(response, id)
+	if err != nil {
+		panic(err)
+	}
+	_, _ = m.executeTxn(request)
 }
 
 func TestSimulation(t *testing.T) {

@@ -40,7 +40,7 @@ var etcdMirrorMutations = []mutation{
 		wrongHistory + "|no progress"},
 	{"sync mode needs a ready standby", etcdProtocol + "decision.go", "IsStandbyReady = WorkProveStandby,",
 		"IsStandbyReady = WorkRenewPrimary,", wrongHistory + "|" + twoHolders},
-	{"guard of a step", etcdProtocol + "decision.go", "[]*pb.Compare{guard}", "[]*pb.Compare{guard}[:0]",
+	{"guard of a step", etcdProtocol + "decision.go", "s.Previous.listGuards()", "s.Previous.listGuards()[:0]",
 		wrongHistory + "|no progress|" + disruption},
 	{"stray revision in place of a seal", etcdProtocol + "stray.go", "fork.IsDiscarded || !s.isCursorMisplaced()",
 		"true", "silent erasure"},

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
@@ -43,11 +44,17 @@ type Bridge struct {
 
 	// isSending is false while the bridge leaves the mirror to another.
 	isSending atomic.Bool
+	// isVerified is indexed by the standby. It is true from a verifyPrimary until an error, as a restart would cause.
+	isVerified [2]bool
 }
 
 // Mirror replays the other cluster's revisions on standby whenever that is the standby, until ctx ends.
 func (b *Bridge) Mirror(ctx context.Context, standby protocol.Side) {
-	b.repeatTask(ctx, standby, idleInterval, func() error { return b.followLink(ctx, standby) })
+	b.repeatTask(ctx, standby, idleInterval, func() error {
+		err := b.followLink(ctx, standby)
+		b.isVerified[standby] = err == nil
+		return err
+	})
 }
 
 func (b *Bridge) repeatTask(ctx context.Context, standby protocol.Side, interval time.Duration, task func() error) {
@@ -79,6 +86,9 @@ func (b *Bridge) openMirror(ctx context.Context, standby protocol.Side) (*protoc
 // followLink mirrors until the link ends, a call fails or another bridge takes over.
 func (b *Bridge) followLink(ctx context.Context, standby protocol.Side) error {
 	mirror, from, err := b.openMirror(ctx, standby)
+	if err == nil && !b.isVerified[standby] {
+		err = b.verifyPrimary(ctx, standby)
+	}
 	for err == nil && b.Rank > 0 && !b.isSending.Load() {
 		position, head := mirror.GetPosition(), from.Revision
 		if err := b.Clock.Sleep(ctx, time.Duration(b.Rank)*takeoverDelay); err != nil {
@@ -94,12 +104,26 @@ func (b *Bridge) followLink(ctx context.Context, standby protocol.Side) error {
 	}
 	err = b.sendReplays(ctx, standby, mirror)
 	if errors.Is(err, protocol.ErrReplayTooLarge) || errors.Is(err, protocol.ErrRevisionBump) ||
+		errors.Is(err, protocol.ErrKeysDeleted) ||
 		errors.Is(err, rpctypes.ErrGRPCCompacted) && b.isCursorCompacted(ctx, standby, mirror.GetPosition()) {
 		// No bridge can continue. In sync mode this is refused until the orchestrator has detached the standby.
 		command := &replication.Command{CloseLink: from.Epoch.Seed}
 		return errors.Join(err, (&Director{Site: b.Site}).Execute(ctx, from.Side, command))
 	}
 	return err
+}
+
+// verifyPrimary fails if the other cluster lacks what standby has replayed. Its next revisions would not follow those.
+func (b *Bridge) verifyPrimary(ctx context.Context, standby protocol.Side) error {
+	state, err := b.ReadState(ctx, standby, 0)
+	if err != nil {
+		return err
+	}
+	witness, err := b.readWitness(ctx, state)
+	if err == nil {
+		state, err = b.verifyHistory(ctx, standby.GetOther(), witness)
+	}
+	return cmp.Or(err, state.CheckOwn())
 }
 
 // isCursorCompacted reports whether the standby is still at position after the primary has compacted that revision.
@@ -171,8 +195,8 @@ func (b *Bridge) MaintainLeases(ctx context.Context, standby protocol.Side) {
 	var schedule protocol.RenewalSchedule
 	b.repeatTask(ctx, standby, renewalInterval, func() error {
 		state, err := b.ReadState(ctx, standby, 0)
-		if err != nil {
-			return err
+		if err != nil || state.Epoch.Number == 0 || state.IsReverted {
+			return err // The cluster is no standby of this migration.
 		}
 		if state.IsPrimary() {
 			return b.advanceCleanup(ctx, state)

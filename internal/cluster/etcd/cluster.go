@@ -25,6 +25,8 @@ type Cluster interface {
 	// InspectLease answers with GrantedTTL 0 if the lease does not exist.
 	InspectLease(ctx context.Context, leaseID int64, withKeys bool) (*pb.LeaseTimeToLiveResponse, error)
 	Compact(ctx context.Context, revision int64) error
+	// HasSkipped reports whether the cluster knows of a revision bump that has left out revision.
+	HasSkipped(ctx context.Context, revision int64) (bool, error)
 	// Freeze makes the cluster refuse every write for good, and keeps it readable. However late the call arrives, it
 	// has no effect on a cluster that has been restored since standby was read.
 	Freeze(ctx context.Context, standby protocol.State) error
@@ -53,6 +55,8 @@ type Site struct {
 	// Clusters is indexed by protocol.Side.
 	Clusters [2]Cluster
 	Clock    Clock
+	// Migration is the plan's. ReadState shows no reserved key of a cluster that belongs to another.
+	Migration protocol.MigrationID
 }
 
 const (
@@ -68,7 +72,7 @@ func (s Site) ReadState(ctx context.Context, side protocol.Side, leaseID int64) 
 	if err != nil {
 		return protocol.State{}, err
 	}
-	return protocol.ParseState(side, response)
+	return protocol.ParseOwnState(side, s.Migration, response)
 }
 
 // listLeases returns the anchored leases of side, in ascending order of TTL.

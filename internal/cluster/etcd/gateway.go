@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -32,37 +33,15 @@ type Gateway struct {
 	mutex sync.Mutex
 	// LeaseSerial is that of the last lease id that the gateway has chosen. If it is 0, the first grant draws one.
 	LeaseSerial uint64
-	// epoch is the latest in which a cluster was seen to be the primary. It is zero before the first.
-	epoch protocol.Epoch
-	// isPolled is indexed by side. It is true once a read has ended, even with an error.
-	isPolled [2]bool
-	// hasSeenEpochKey is true once either cluster has shown an epoch, even as the standby.
-	hasSeenEpochKey bool
+	// epoch is the latest in which a cluster was seen to be the primary, if hasEpoch. It is zero before the first seed.
+	epoch    protocol.Epoch
+	hasEpoch bool
+	// sides is indexed by protocol.Side.
+	sides [2]observedSide
+	// lastEvent is the latest that a watch has released, or nil.
+	lastEvent *mvccpb.Event
 	// visibleRevision is the highest that clients may see.
 	visibleRevision atomic.Int64
-}
-
-// PollEpoch looks for a new epoch on side until ctx ends. A gateway needs one such task for each side.
-func (g *Gateway) PollEpoch(ctx context.Context, side protocol.Side) {
-	for {
-		_, _ = g.observeState(ctx, side, 0) // The next poll repeats a read that failed.
-		if g.Clock.Sleep(ctx, idleInterval) != nil {
-			return
-		}
-	}
-}
-
-// GetEpoch returns the epoch that the gateway follows.
-func (g *Gateway) GetEpoch() protocol.Epoch {
-	epoch, _ := g.findEpoch()
-	return epoch
-}
-
-// findEpoch finds the zero epoch, in which the source serves, only if neither cluster shows a migration.
-func (g *Gateway) findEpoch() (_ protocol.Epoch, found bool) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	return g.epoch, g.epoch.Number != 0 || g.isPolled == [2]bool{true, true} && !g.hasSeenEpochKey
 }
 
 // GetVisibleRevision returns a revision that clients may see. It is no lower than that of any finished call.
@@ -72,18 +51,6 @@ func (g *Gateway) recordRelease(revision int64) {
 	for known := g.visibleRevision.Load(); known < revision; known = g.visibleRevision.Load() {
 		g.visibleRevision.CompareAndSwap(known, revision)
 	}
-}
-
-func (g *Gateway) observeState(ctx context.Context, side protocol.Side, leaseID int64) (protocol.State, error) {
-	state, err := g.ReadState(ctx, side, leaseID)
-	state.Epoch = protocol.InheritEpoch(side, state.Epoch)
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	g.isPolled[side], g.hasSeenEpochKey = true, g.hasSeenEpochKey || state.Epoch.Number != 0
-	if err == nil && state.IsPrimary() && state.Epoch.Number > g.epoch.Number {
-		g.epoch = state.Epoch
-	}
-	return state, err
 }
 
 // repeatAttempt calls attempt with the latest epoch and its primary until it returns something other than errRetry.
@@ -172,6 +139,7 @@ func isOutcomeUnknown(err error) bool {
 func (g *Gateway) executeFenced(ctx context.Context, epoch protocol.Epoch,
 	fenced *pb.TxnRequest,
 ) (*pb.TxnResponse, error) {
+	minRevision := g.GetVisibleRevision()
 	response, err := g.Clusters[epoch.Primary].Txn(ctx, fenced)
 	switch {
 	case errors.Is(err, ErrNotSent):
@@ -185,6 +153,8 @@ func (g *Gateway) executeFenced(ctx context.Context, epoch protocol.Epoch,
 	case !response.Succeeded:
 		_, _ = g.observeState(ctx, epoch.Primary, 0) // PollEpoch finds the new epoch too, but later.
 		return nil, errRetry
+	case !g.checkRevision(epoch.Primary, response.Header.Revision, minRevision):
+		return nil, ErrUnknownOutcome
 	case !g.waitForVisibility(ctx, epoch, response.Header.Revision):
 		return nil, ErrUnknownOutcome
 	}
@@ -196,12 +166,13 @@ func (g *Gateway) executeFenced(ctx context.Context, epoch protocol.Epoch,
 func (g *Gateway) executeRead(ctx context.Context, epoch protocol.Epoch,
 	request *pb.TxnRequest,
 ) (*pb.TxnResponse, error) {
+	minRevision := g.GetVisibleRevision()
 	response, err := g.Clusters[epoch.Primary].Txn(ctx, protocol.WrapRead(request))
 	if err != nil {
 		return nil, g.confirmResult(ctx, epoch, err)
 	}
-	readEpoch, err := protocol.UnwrapRead(epoch.Primary, response)
-	if err != nil || readEpoch != epoch {
+	readEpoch, err := protocol.UnwrapRead(epoch.Primary, g.Migration, response)
+	if err != nil || readEpoch != epoch || !g.checkRevision(epoch.Primary, response.Header.Revision, minRevision) {
 		_, _ = g.observeState(ctx, epoch.Primary, 0) // PollEpoch finds the new epoch too, but later.
 		return nil, errRetry
 	}
@@ -224,7 +195,7 @@ func (g *Gateway) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespo
 			response, err = g.executeRead(ctx, epoch, request)
 			return err
 		}
-		response, err = g.executeFenced(ctx, epoch, protocol.Wrap(epoch, request))
+		response, err = g.executeFenced(ctx, epoch, protocol.Wrap(g.Migration, epoch, request))
 		if err == nil {
 			response = protocol.Unwrap(request, response)
 		}
@@ -315,6 +286,9 @@ func (g *Gateway) watchReaders(ctx context.Context, after int64, open func(proto
 			}
 			if err != nil {
 				return err
+			}
+			if hasAllKeys {
+				g.recordEvent(revisions[len(revisions)-1])
 			}
 			for index, revision := range revisions {
 				revisions[index].Events, after = revision.GetClientEvents(), revision.Number

@@ -69,6 +69,7 @@ func TestWatchFindsSyncModeWithoutPolls(t *testing.T) {
 		gateway := &Gateway{
 			Site: Site{Clusters: [2]Cluster{source, unresponsiveStandby{cancel: cancel}}, Clock: SystemClock{}},
 		}
+		gateway.hasEpoch = true
 		if _, err := gateway.observeState(ctx, protocol.Source, 0); err != nil {
 			t.Fatal(err)
 		}

@@ -46,8 +46,11 @@ func (m *Monitor) Poll(ctx context.Context, side protocol.Side, interval time.Du
 
 // Refresh reads the state of side once.
 func (m *Monitor) Refresh(ctx context.Context, side protocol.Side) error {
-	start := m.Clock.GetTime()
+	m.mutex.Lock()
+	start, witness := m.Clock.GetTime(), m.view.states[side.GetOther()].GetWitness()
+	m.mutex.Unlock()
 	state, err := m.ReadState(ctx, side, 0)
+	state.IsReverted = state.IsReverted || state.IsBehind(witness) // A gateway or a bridge stores that.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if err == nil {

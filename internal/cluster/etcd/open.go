@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/plan"
 )
@@ -24,8 +25,8 @@ type Connections struct {
 
 // OpenSite does not connect yet. dial must add no TLS, because the plan's tls is added here.
 func OpenSite(site plan.Site, dial network.DialFunc) (*Connections, error) {
-	c := &Connections{Site: Site{Clock: SystemClock{}}, siteName: site.Name,
-		planned: [2]plan.Cluster{site.Source, site.Target}, dial: dial}
+	c := &Connections{Site: Site{Clock: SystemClock{}, Migration: protocol.MigrationID(site.Migration)},
+		siteName: site.Name, planned: [2]plan.Cluster{site.Source, site.Target}, dial: dial}
 	for side, planned := range c.planned {
 		credentials, err := newCredentials(planned.TLS)
 		if planned.Version == codec.V2 {

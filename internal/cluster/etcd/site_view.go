@@ -125,6 +125,8 @@ func (v *siteView) describeCluster(side protocol.Side, now time.Duration) replic
 	status.Adapter.Strays = scan.strays
 	status.Adapter.Strays.IsIncomplete = scan.through < state.Revision
 	status.Adapter.Strays.Shared = kv.Revision(scan.shared)
+	status.Adapter.IsForeign, status.Adapter.IsReverted = state.IsForeign, state.IsReverted
+	status.Adapter.LacksUsableID = !state.HasUsableIdentity()
 	status.Adapter.IsFrozen = state.Revision == v.frozenRevisions[side]
 	if state.IsPrimary() {
 		status.Adapter.Preparation = state.Epoch.GetPreparation()
@@ -155,7 +157,9 @@ func (v *siteView) describeControl(side protocol.Side) replication.Control {
 	keyspace := cmp.Or(epoch.Keyspace, kv.KeyspaceID(state.ClusterID>>1|1))
 	control := replication.Control{Phase: replication.PhaseReady, Link: replication.Link{Keyspace: keyspace},
 		Generation: epoch.Generation}
-	isUnclaimed := state.IsUnclaimedSource() && (other.Epoch.Number == 0 || epoch.Number != 0)
+	// A foreign source is shown like an unclaimed one, so that a step gets as far as the refusal that names the cause.
+	isUnclaimed := (state.IsUnclaimedSource() || state.IsForeign && side == protocol.Source) &&
+		(other.Epoch.Number == 0 || epoch.Number != 0)
 	switch {
 	case isUnclaimed:
 		epoch.Primary = side
@@ -173,6 +177,8 @@ func (v *siteView) describeControl(side protocol.Side) replication.Control {
 	}
 	phase, isLost := v.findLoss(side)
 	switch isMisplaced := epoch.Primary == side && !state.IsPrimary() && !isUnclaimed; {
+	case state.IsReverted:
+		control.Phase = replication.PhaseFenced
 	case isMisplaced && side == protocol.Source:
 		// The rollback's replay has failed. The source still holds every visible write, so it can take over.
 		control.Configuration = replication.Configuration{

@@ -45,7 +45,8 @@ type Config struct {
 	Own      plan.Gateway
 	Gateways []plan.Gateway
 	// Clients is indexed by protocol.Side.
-	Clients [2]*etcd.Client
+	Clients   [2]*etcd.Client
+	Migration protocol.MigrationID
 	// TLS is that of the listener, or nil for plaintext.
 	TLS *tls.Config
 	// ProgressInterval is etcdapi.Member.ProgressNotifyInterval.
@@ -66,7 +67,8 @@ type Server struct {
 // NewServer returns a gateway that does nothing until Serve.
 func NewServer(config Config) *Server {
 	site := siteUpstream{clients: config.Clients, Gateway: &etcd.Gateway{
-		Site: etcd.Site{Clusters: [2]etcd.Cluster{config.Clients[0], config.Clients[1]}, Clock: etcd.SystemClock{}},
+		Site: etcd.Site{Clusters: [2]etcd.Cluster{config.Clients[0], config.Clients[1]}, Clock: etcd.SystemClock{},
+			Migration: config.Migration},
 	}}
 	return &Server{config: config, site: site, service: newService(site, config.Logger),
 		connections: &etcdconn.Table{IsGateway: true}}
@@ -125,6 +127,7 @@ func (s *Server) IsServing() bool { return int64(s.site.Clock.GetTime()) < s.ser
 func (s *Server) observeClusters(ctx context.Context, refuseSource context.CancelCauseFunc) {
 	var loggedEpoch protocol.Epoch
 	var hadErrors [2]bool
+	var loggedProblem error
 	wakeup.RunEvery(ctx, healthInterval/4, func() {
 		epoch := s.site.GetEpoch()
 		if !epoch.IsSync() {
@@ -134,6 +137,11 @@ func (s *Server) observeClusters(ctx context.Context, refuseSource context.Cance
 			loggedEpoch = epoch
 			s.config.Logger.Info("following a new epoch", "epoch", epoch.Number, "primary", epoch.Primary.String(),
 				"sync", epoch.IsSync())
+		}
+		if problem := s.site.GetProblem(); !errors.Is(problem, loggedProblem) {
+			if loggedProblem = problem; problem != nil {
+				s.config.Logger.Warn("not serving", "cluster", epoch.Primary.String(), "error", problem)
+			}
 		}
 		for index, client := range s.site.clients {
 			side, err := protocol.Side(index), client.GetProbeErrors()

@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
@@ -23,10 +25,11 @@ func initializeSources(ctx context.Context, migration *plan.Plan) error {
 	defer cancel()
 	for _, site := range migration.Sites {
 		if site.IsEtcd() {
-			continue
+			err = InitializeEtcdSource(attemptCtx, site)
+		} else {
+			_, err = cluster.Initialize(attemptCtx,
+				cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
 		}
-		_, err := cluster.Initialize(attemptCtx,
-			cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
@@ -35,4 +38,20 @@ func initializeSources(ctx context.Context, migration *plan.Plan) error {
 		}
 	}
 	return nil
+}
+
+// InitializeEtcdSource does what "cutover init" does, with the migration id that site already has.
+func InitializeEtcdSource(ctx context.Context, site plan.Site) error {
+	connections, err := etcd.OpenSite(site, network.DialTCP)
+	if err != nil {
+		return err
+	}
+	defer connections.Close()
+	return WaitUntil(ctx, readyTimeout, func(ctx context.Context) error {
+		state, err := connections.ReadState(ctx, protocol.Source, 0)
+		if err == nil && state.IsForeign {
+			_, err = connections.CreateIdentity(ctx, connections.Migration)
+		}
+		return err
+	})
 }

@@ -3,6 +3,7 @@ package testbed
 import (
 	"encoding/json"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -146,6 +147,9 @@ func (l *layout) addSite(siteIndex int, config Config) {
 			return l.addV2Target(site.Name, siteIndex, config)
 		}
 		return l.addEtcdCluster(site.Name, siteIndex, role, config)
+	}
+	if config.Etcd != nil {
+		site.Migration = 1 + rand.Uint64N(1<<53-1)
 	}
 	site.Source = addCluster(RoleSource, codec.V1)
 	site.Target = addCluster(RoleTarget, codec.V2)

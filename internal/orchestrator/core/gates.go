@@ -200,7 +200,7 @@ func (f *observedSite) checkIdentity() *refusal {
 			}
 		}
 	}
-	return cmp.Or(f.source.checkSingleInstance(), f.target.checkSingleInstance())
+	return cmp.Or(f.source.checkSingleInstance(), f.target.checkSingleInstance(), f.checkMigrationID())
 }
 
 func (f *observedSite) checkOwnership() *refusal {

@@ -55,5 +55,5 @@ func (f *observedStatus) checkDisksAreOriginals() *refusal {
 			"stop every replica, and copy the most current directory over the others, or empty them all",
 			"most data directories of the orchestrator are empty or corrupt")
 	}
-	return nil
+	return f.checkPrimaryHasHistory()
 }

@@ -48,20 +48,29 @@ type Step struct {
 	Previous State
 	Next     Epoch
 	// cursorOperation is nil if the cursor stays.
-	cursorOperation *pb.RequestOp
+	cursorOperation    *pb.RequestOp
+	identityOperations []*pb.RequestOp
+}
+
+// listGuards returns the comparisons that pass while the cluster has the epoch and the identity of s.
+func (s State) listGuards() []*pb.Compare {
+	guards := []*pb.Compare{compareValue(epochKey, pb.Compare_EQUAL, s.Epoch)}
+	if s.Epoch.Number == 0 {
+		guards[0] = compareModRevision(epochKey, 0)
+	}
+	if s.Migration != 0 {
+		guards = append(guards, compareIdentity(s.Migration))
+	}
+	return guards
 }
 
 // NewRequest returns the step's transaction. It succeeds at most once.
 func (s *Step) NewRequest() *pb.TxnRequest {
-	guard := compareValue(epochKey, pb.Compare_EQUAL, s.Previous.Epoch)
-	if s.Previous.Epoch.Number == 0 {
-		guard = compareModRevision(epochKey, 0)
-	}
-	operations := []*pb.RequestOp{newPut(epochKey, encodeValue(s.Next), 0)}
+	operations := append([]*pb.RequestOp{newPut(epochKey, encodeValue(s.Next), 0)}, s.identityOperations...)
 	if s.cursorOperation != nil {
 		operations = append(operations, s.cursorOperation)
 	}
-	return &pb.TxnRequest{Compare: []*pb.Compare{guard}, Success: operations}
+	return &pb.TxnRequest{Compare: s.Previous.listGuards(), Success: operations}
 }
 
 func newStep(state State, work Work, mode Mode) *Step {
@@ -116,7 +125,8 @@ func (e Epoch) GetPreparation() replication.Preparation {
 // IsUnclaimedSource reports whether s is of a source on which no migration has begun. It may have been the target of an
 // earlier one. No link of this migration brings it that epoch, because a retire ends the link.
 func (s State) IsUnclaimedSource() bool {
-	return s.Side == Source && (s.Epoch.Number == 0 || s.Epoch.Mode == ModeTransparent && s.Epoch.Primary == Target)
+	return s.Side == Source && s.CheckOwn() == nil &&
+		(s.Epoch.Number == 0 || s.Epoch.Mode == ModeTransparent && s.Epoch.Primary == Target)
 }
 
 func (s State) requirePrimary(epoch replication.Epoch) error {
@@ -151,6 +161,7 @@ func (s State) PlanTransition(transition replication.Transition) (*Step, error) 
 		}
 		step := newDecidedStep(s, WorkNone, ModeReconciling, to)
 		step.Next.MayHaveAnchors = true
+		step.claimIdentity()
 		if s.IsUnclaimedSource() {
 			step.Next.Primary, step.Next.Tenure, step.Next.Fork = Source, step.Next.Number, Fork{}
 			step.Next.LastBase = 0

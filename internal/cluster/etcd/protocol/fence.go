@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -73,21 +74,27 @@ func WrapRead(request *pb.TxnRequest) *pb.TxnRequest {
 		Failure: append(slices.Clip(request.Failure), epochRead)}
 }
 
-// UnwrapRead removes the epoch from side's response to WrapRead's transaction, and returns it.
-func UnwrapRead(side Side, response *pb.TxnResponse) (Epoch, error) {
+// UnwrapRead removes the epoch from side's response to WrapRead's transaction, and returns it. It fails unless the
+// cluster belongs to migration id.
+func UnwrapRead(side Side, id MigrationID, response *pb.TxnResponse) (Epoch, error) {
 	count := len(response.Responses) - 1
-	state, err := ParseState(side, &pb.TxnResponse{Header: response.Header, Responses: response.Responses[count:]})
+	state, err := ParseOwnState(side, id,
+		&pb.TxnResponse{Header: response.Header, Responses: response.Responses[count:]})
 	response.Responses = response.Responses[:count]
-	return InheritEpoch(side, state.Epoch), err
+	return InheritEpoch(side, state.Epoch), cmp.Or(err, state.CheckOwn())
 }
 
 // Wrap returns a transaction that executes request only in epoch. In another epoch it has not succeeded, or fails
 // because a lease is not found. It needs two more operations than request under etcd's --max-txn-ops.
-func Wrap(epoch Epoch, request *pb.TxnRequest) *pb.TxnRequest {
+func Wrap(id MigrationID, epoch Epoch, request *pb.TxnRequest) *pb.TxnRequest {
 	if epoch.RequiresAnchors() {
 		request = requireAnchors(request)
 	}
 	fenced := addFence(epoch, request)
+	if id != 0 && epoch.Mode == ModeTransparent {
+		// Any other epoch is compared as a whole, and needs that operation for the anchors.
+		fenced.Compare = append(fenced.Compare, compareIdentity(id))
+	}
 	if hasPut(request) {
 		// etcd's space quota counts only the puts of the outermost transaction. This one can never be applied.
 		fenced.Failure = failingBranch

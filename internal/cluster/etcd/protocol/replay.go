@@ -54,6 +54,8 @@ func newReplay(standby Side, previous Cursor, revision Revision, countKeys KeyCo
 		switch pair := event.Kv; {
 		case string(pair.Key) == cursorKey:
 			continue
+		case string(pair.Key) == epochKey && event.Type == mvccpb.DELETE:
+			return Replay{}, fmt.Errorf("%w at revision %d", ErrKeysDeleted, revision.Number)
 		case string(pair.Key) == epochKey:
 			var epoch Epoch
 			if err := decodeValue(pair.Key, pair.Value, &epoch); err != nil {

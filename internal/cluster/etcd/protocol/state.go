@@ -120,6 +120,14 @@ type State struct {
 	Revision  int64
 	// Term is the cluster's Raft term when the member answered, which may be later than the read itself.
 	Term uint64
+	// Migration is the reader's id if the cluster has that key, and Identity is its value.
+	Migration MigrationID
+	Identity  Identity
+	// IsForeign means that the cluster does not belong to the reader's migration. LacksKeys means that it has no epoch
+	// and no identity of any migration.
+	IsForeign, LacksKeys bool
+	// IsReverted means that a Witness has proven the loss of revisions. The cluster is no primary, whatever Epoch says.
+	IsReverted bool
 	// Epoch and Cursor are zero if their keys are absent.
 	Epoch             Epoch
 	Cursor            Cursor
@@ -139,7 +147,7 @@ func (s State) isCursorMisplaced() bool {
 
 // IsPrimary reports whether the cluster may assign revisions in s.Epoch.
 func (s State) IsPrimary() bool {
-	return s.Epoch.Number != 0 && s.Epoch.Primary == s.Side && !s.isCursorMisplaced()
+	return s.Epoch.Number != 0 && s.Epoch.Primary == s.Side && !s.isCursorMisplaced() && !s.IsReverted
 }
 
 // GetPosition returns the revision through which the cluster holds the history of the primary of epoch.Link.
@@ -183,16 +191,23 @@ func NewStateRequest(leaseID int64) *pb.TxnRequest {
 }
 
 // stateRequest is shared, and never modified.
-var stateRequest = &pb.TxnRequest{Success: []*pb.RequestOp{newRange(epochKey, ""), newRange(cursorKey, "")}}
+var stateRequest = &pb.TxnRequest{Success: []*pb.RequestOp{newRange(epochKey, identityEnd), newRange(cursorKey, "")}}
 
-// ParseState decodes side's response to NewStateRequest.
+// ParseState decodes side's response to NewStateRequest, whichever migration the cluster belongs to.
 func ParseState(side Side, response *pb.TxnResponse) (State, error) {
 	header := response.Header
 	state := State{Side: side, ClusterID: header.ClusterId, Revision: header.Revision, Term: header.RaftTerm}
 	values := []any{&state.Epoch, &state.Cursor, &state.AnchorTTL, &state.RecordedTTL}
 	for index, value := range values[:len(response.Responses)] {
 		for _, pair := range response.Responses[index].GetResponseRange().Kvs {
-			if err := decodeValue(pair.Key, pair.Value, value); err != nil {
+			data := pair.Value
+			if index == 0 {
+				if string(pair.Key) != epochKey {
+					continue
+				}
+				data, state.IsReverted = cutRevertedPrefix(data)
+			}
+			if err := decodeValue(pair.Key, data, value); err != nil {
 				return State{}, err
 			}
 			if string(pair.Key) == cursorKey {

@@ -78,6 +78,9 @@ func (s State) PlanDiscard(standby State, seed replication.SeedID, revision int6
 // ListStrayEvents returns the clients' events of a revision that only a standby holds. It omits the end of a lease and
 // a misplaced replay, because the primary lacks no write of theirs.
 func (r Revision) ListStrayEvents() []*mvccpb.Event {
+	if r.DeletesKeys(0) {
+		return r.GetClientEvents()
+	}
 	isReplay := slices.ContainsFunc(r.Events,
 		func(event *mvccpb.Event) bool { return string(event.Kv.Key) == cursorKey })
 	isLeaseEnd := slices.ContainsFunc(r.Events, func(event *mvccpb.Event) bool { return isAnchor(event.Kv.Key) }) &&
@@ -93,9 +96,10 @@ func IsMirrored(key []byte) bool { return string(key) != cursorKey }
 
 // NewForeignKeysRequest returns the read that FindForeignKey decodes.
 func NewForeignKeysRequest() *pb.TxnRequest {
+	// The ranges omit the identities.
 	request := &pb.TxnRequest{Success: []*pb.RequestOp{
-		newRange(epochKey, ""), newRange(ReservedStart, leaseKeysStart), newRange(leaseKeysStart, anchorEnd),
-		newRange(anchorEnd, "\x00"),
+		newRange(epochKey, ""), newRange(ReservedStart, identityPrefix), newRange(identityEnd, leaseKeysStart),
+		newRange(leaseKeysStart, anchorEnd), newRange(anchorEnd, "\x00"),
 	}}
 	for _, operation := range request.Success {
 		operation.GetRequestRange().Limit = 3 // The cursor, the epoch and one more.
@@ -108,9 +112,10 @@ func FindForeignKey(response *pb.TxnResponse) []byte {
 	hasEpoch := response.Responses[0].GetResponseRange().Count > 0
 	for _, result := range response.Responses {
 		for _, pair := range result.GetResponseRange().Kvs {
+			value, _ := cutRevertedPrefix(pair.Value)
 			isOwn := string(pair.Key) == cursorKey || isAnchor(pair.Key) ||
 				strings.HasPrefix(string(pair.Key), recordPrefix) ||
-				string(pair.Key) == epochKey && decodeValue(pair.Key, pair.Value, new(Epoch)) == nil
+				string(pair.Key) == epochKey && decodeValue(pair.Key, value, new(Epoch)) == nil
 			if !hasEpoch || !isOwn {
 				return pair.Key
 			}

@@ -1,0 +1,144 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// An etcd cluster has no identity that its data carries and its loss ends. So "cutover init" puts a key on the source
+// whose name has a random id, the operator copies that id into the plan, and the seed copies the key to the standby.
+// A process ignores the reserved keys of a cluster without its plan's key. See journal/etcd-migration-identity.md.
+const (
+	identityPrefix = ReservedStart + "identity/"
+	// identityEnd also ends the range that starts at epochKey, and holds only that key and the identities.
+	identityEnd = ReservedStart + "identity0"
+)
+
+// MigrationID names one migration. It is 0 in the plan of a migration that v0.3.0 has begun.
+type MigrationID uint64
+
+// Identity is the value of a migration's identity key.
+type Identity struct {
+	// ClusterID is that of the cluster on which the key was created.
+	ClusterID uint64
+	// IsClaimed is true from the first seed on. That step deletes the keys of all other migrations.
+	IsClaimed bool
+}
+
+// ErrForeign means that a cluster does not belong to the plan's migration.
+var ErrForeign = errors.New("the cluster does not belong to the plan's migration")
+
+func getIdentityKey(id MigrationID) string { return fmt.Sprintf("%s%016x", identityPrefix, uint64(id)) }
+
+func isIdentity(key []byte) bool { return string(key) >= identityPrefix && string(key) < identityEnd }
+
+func parseIdentity(pair *mvccpb.KeyValue) (MigrationID, Identity, error) {
+	var identity Identity
+	id, err := strconv.ParseUint(string(pair.Key[len(identityPrefix):]), 16, 64)
+	if err != nil {
+		return 0, identity, fmt.Errorf("reserved key %q names no migration: %w", pair.Key, err)
+	}
+	return MigrationID(id), identity, decodeValue(pair.Key, pair.Value, &identity)
+}
+
+// compareIdentity passes on a cluster that has the key of id.
+func compareIdentity(id MigrationID) *pb.Compare {
+	compare := compareModRevision(getIdentityKey(id), 0)
+	compare.Result = pb.Compare_GREATER
+	return compare
+}
+
+// ParseOwnState is ParseState for a process of migration id. Another cluster's state has only the response's header.
+func ParseOwnState(side Side, id MigrationID, response *pb.TxnResponse) (State, error) {
+	state, err := ParseState(side, response)
+	if err != nil {
+		return State{}, err
+	}
+	state.IsForeign, state.LacksKeys = id != 0, state.Epoch.Number == 0 && !state.IsReverted
+	for _, pair := range response.Responses[0].GetResponseRange().Kvs {
+		if !isIdentity(pair.Key) {
+			continue
+		}
+		heldID, identity, err := parseIdentity(pair)
+		switch state.LacksKeys = false; {
+		case err != nil:
+			return State{}, err
+		case heldID == id:
+			state.Migration, state.Identity, state.IsForeign = id, identity, false
+		case id == 0 && identity.IsClaimed:
+			state.IsForeign = true
+		}
+	}
+	if state.IsForeign {
+		return State{Side: side, ClusterID: state.ClusterID, Revision: state.Revision, Term: state.Term,
+			IsForeign: true, LacksKeys: state.LacksKeys}, nil
+	}
+	return state, nil
+}
+
+// CheckOwn returns nil unless the cluster is foreign or reverted.
+func (s State) CheckOwn() error {
+	switch {
+	case s.IsForeign:
+		return ErrForeign
+	case s.IsReverted:
+		return ErrReverted
+	}
+	return nil
+}
+
+// CanServe reports whether gateways may serve clients from the cluster: it is the primary, or an identified source
+// before its first seed.
+func (s State) CanServe() bool {
+	isIdentified := s.Migration != 0 && !s.Identity.IsClaimed
+	return s.IsPrimary() || s.IsUnclaimedSource() && (s.Epoch.Number != 0 || isIdentified)
+}
+
+// HasUsableIdentity reports whether a migration may begin on the source s. The id must be new, or that of a migration
+// which was cancelled on this cluster. Processes with any other id may still run, and would take the wrong side.
+func (s State) HasUsableIdentity() bool {
+	if s.Identity.IsClaimed {
+		return s.IsPrimary()
+	}
+	return s.Migration != 0 && s.Identity.ClusterID == s.ClusterID && !s.IsReverted
+}
+
+// claimIdentity makes the cluster foreign to the processes of every other migration.
+func (s *Step) claimIdentity() {
+	if state := s.Previous; state.Migration != 0 {
+		key := getIdentityKey(state.Migration)
+		claimed := Identity{ClusterID: state.Identity.ClusterID, IsClaimed: true}
+		s.identityOperations = []*pb.RequestOp{newDelete(identityPrefix, key), newDelete(key+"\x00", identityEnd),
+			newPut(key, encodeValue(claimed), 0)}
+	}
+}
+
+// PlanIdentity takes the source's response to NewStateRequest. It returns the id of the next migration from that
+// cluster: an unused one that the cluster has, or else newID with the transaction that stores it.
+func PlanIdentity(response *pb.TxnResponse, newID MigrationID) (MigrationID, *pb.TxnRequest, error) {
+	state, err := ParseState(Source, response)
+	switch {
+	case err != nil:
+		return 0, nil, err
+	case state.IsReverted:
+		return 0, nil, ErrReverted
+	case state.Epoch.Mode != ModeTransparent || state.Epoch.MayHaveAnchors:
+		return 0, nil, fmt.Errorf("%w: the cluster is in an unfinished migration, at epoch %d", ErrRefused,
+			state.Epoch.GetDecidedEpoch())
+	}
+	for _, pair := range response.Responses[0].GetResponseRange().Kvs {
+		if !isIdentity(pair.Key) {
+			continue
+		}
+		if id, identity, err := parseIdentity(pair); err != nil || identity == (Identity{ClusterID: state.ClusterID}) {
+			return id, nil, err
+		}
+	}
+	put := newPut(getIdentityKey(newID), encodeValue(Identity{ClusterID: state.ClusterID}), 0)
+	return newID, &pb.TxnRequest{Compare: state.listGuards(),
+		Success: []*pb.RequestOp{put, newDelete(repairKey, "")}}, nil
+}

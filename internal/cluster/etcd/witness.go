@@ -1,0 +1,90 @@
+package etcd
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+)
+
+// readWitness returns the witness of standby, with an event of its last replay unless that has been compacted.
+func (s Site) readWitness(ctx context.Context, standby protocol.State) (protocol.Witness, error) {
+	witness := standby.GetWitness()
+	if witness.Revision == 0 || standby.IsPrimary() {
+		return witness, nil
+	}
+	reader := s.Clusters[standby.Side].OpenReader(ctx, witness.Revision-1)
+	defer reader.Close()
+	switch revisions, err := reader.Read(ctx, callTimeout); {
+	case errors.Is(err, rpctypes.ErrGRPCCompacted):
+	case err != nil:
+		return witness, err
+	case len(revisions) == 0:
+		return witness, fmt.Errorf("the %s has not sent its revision %d", standby.Side, witness.Revision)
+	case revisions[0].Number == witness.Revision:
+		witness.Event = revisions[0].GetLastEvent()
+	}
+	return witness, nil
+}
+
+// verifyHistory returns the state of side. If one of witnesses proves that cluster reverted, it marks it, and returns
+// protocol.ErrReverted.
+func (s Site) verifyHistory(ctx context.Context, side protocol.Side, witnesses ...protocol.Witness,
+) (protocol.State, error) {
+	state, err := s.ReadState(ctx, side, 0)
+	for _, witness := range witnesses {
+		isReverted := state.IsBehind(witness)
+		if err == nil && !isReverted && state.MustHold(witness) {
+			isReverted, err = s.hasOtherHistory(ctx, side, witness)
+		}
+		if err == nil && isReverted {
+			_, err = s.Clusters[side].Txn(ctx, state.NewRevertedRequest())
+			return state, errors.Join(fmt.Errorf("%w: the %s had reached revision %d and epoch %d", protocol.ErrReverted,
+				side, witness.Revision, witness.Epoch.GetDecidedEpoch()), err)
+		}
+	}
+	return state, err
+}
+
+// hasOtherHistory reports whether side, whose revision has passed that of witness, has done so on another history.
+func (s Site) hasOtherHistory(ctx context.Context, side protocol.Side, witness protocol.Witness) (bool, error) {
+	cluster := s.Clusters[side]
+	if isSkipped, err := cluster.HasSkipped(ctx, witness.Revision); isSkipped || err != nil || witness.Event == nil {
+		return isSkipped, err
+	}
+	revision := witness.Event.Kv.ModRevision
+	response, err := cluster.Txn(ctx, witness.NewKeyRequest(revision))
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		revision = 0
+		response, err = cluster.Txn(ctx, witness.NewKeyRequest(revision))
+	}
+	if errors.Is(err, rpctypes.ErrGRPCFutureRev) {
+		return true, nil
+	}
+	return err == nil && witness.IsContradicted(response, revision), err
+}
+
+// HasSkipped implements Cluster. etcd keeps no record of a revision bump.
+func (c *Client) HasSkipped(ctx context.Context, revision int64) (isSkipped bool, err error) {
+	if c.v2Nodes == nil {
+		return false, nil
+	}
+	err = c.callMember(ctx, func(ctx context.Context, selected *member) error {
+		if _, err := selected.readHeader(ctx); err != nil {
+			return err
+		}
+		status, err := c.v2Nodes[selected.address].readStatus(ctx)
+		if err != nil {
+			return err
+		}
+		for _, branch := range status.Control.Lineage {
+			// A bump continues at the clock, which is also the branch's id.
+			isSkipped = isSkipped || int64(branch.Base.Revision) < revision && revision < int64(branch.ID)
+		}
+		return nil
+	})
+	return isSkipped, err
+}

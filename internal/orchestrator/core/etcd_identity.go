@@ -1,0 +1,30 @@
+package core
+
+import "cmp"
+
+// checkMigrationID fails before a migration from etcd, unless the plan has an id that init has made for it.
+func (f *observedSite) checkMigrationID() *refusal {
+	if !f.isStandalone() || f.isRetired() || !f.source.latest.Adapter.LacksUsableID {
+		return f.checkPrimaryHasHistory()
+	}
+	if f.site.Migration == 0 {
+		return refusePermanently(commandInit, "the plan has no migration id for site %s", f.site.Name)
+	}
+	return cmp.Or(f.checkPrimaryHasHistory(), refusePermanently(commandInit,
+		"migration id %d was made for an earlier migration or another cluster", f.site.Migration))
+}
+
+// checkPrimaryHasHistory fails if the gateways refuse the cluster that should be the primary of a migration from etcd.
+func (f *observedSite) checkPrimaryHasHistory() *refusal {
+	const remedy = `bring back its current data directories; or see "Losing a cluster" in docs/migrate-etcd.md`
+	switch adapter := f.primary.latest.Adapter; {
+	case adapter.IsReverted:
+		return refusePermanently(remedy,
+			"cluster %s has restarted from older data and lacks acknowledged writes, so the gateways do not serve it",
+			f.primary.Name)
+	case adapter.IsForeign:
+		return refusePermanently("check the plan's endpoints and its migration id; "+remedy,
+			"cluster %s does not belong to the plan's migration, so the gateways do not serve it", f.primary.Name)
+	}
+	return nil
+}

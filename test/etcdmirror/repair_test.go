@@ -1,0 +1,113 @@
+package etcdmirror
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+)
+
+// deleteFromKey is "etcdctl del --from-key" on a member of side.
+func (s *simulation) deleteFromKey(side protocol.Side, key string) {
+	_, _ = s.clusters[side].executeTxn(newTxn(newDelete(key, allKeys)))
+}
+
+func TestDirectDeleteOnThePrimaryStopsNoGateway(t *testing.T) {
+	for name, steps := range map[string][]core.Step{
+		"before the seed": nil, "async": {seedStep}, "sync": {seedStep, promoteStep},
+		"retired": {seedStep, promoteStep, {Action: core.ActionRetire}},
+	} {
+		for _, restartsGateways := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				runScript(t, func(r scriptedRun) {
+					r.runSteps(steps...)
+					gateway := r.gateways[0].Gateway
+					liveID, endedID := r.grantLease(gateway, longTTL), r.grantLease(gateway, longTTL)
+					r.putKey("lock", "holder", liveID)
+					r.putKey("tmp", "value", 0)
+					primary := r.getPrimary()
+					r.deleteFromKey(primary, "tmp")
+					_ = r.clusters[primary].revokeLease(endedID)
+					if restartsGateways {
+						r.restartGateways()
+					}
+					r.sleep(3 * time.Second)
+					if r.getPrimary() != primary {
+						// The repair was too late for the orchestrator, so the delete is a stray write.
+						if strays := r.leader.monitor.DescribeCluster(primary).Adapter.Strays; len(strays.Keys) != 1 {
+							t.Errorf("the former primary has the strays %+v, expected the deleted key", strays)
+						}
+						return
+					}
+					r.requireValue("tmp", "")
+					r.requireValue("lock", "holder")
+					ttls, err := r.gateways[0].Renew(r.withTimeout(r.ctx, requestTimeout), []int64{liveID, endedID})
+					if err != nil || ttls[0] != longTTL || ttls[1] != 0 {
+						t.Errorf("the renewal returned %v and %v, expected [%d 0]", ttls, err, longTTL)
+					}
+					if len(steps) < 3 {
+						r.runSteps(seedStep, promoteStep)
+						r.requireValue("tmp", "")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestDirectDeleteRightAfterAPromoteQuarantinesNoSource(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.putKey("tmp", "value", 0)
+		r.runSteps(seedStep, promoteStep)
+		r.deleteFromKey(protocol.Target, "tmp")
+		r.sleep(5 * time.Second)
+		r.requireValue("tmp", "")
+		if strays := r.leader.monitor.DescribeCluster(protocol.Source).Adapter.Strays; strays.First != 0 {
+			t.Errorf("the source has the strays %+v, expected none", strays)
+		}
+	})
+}
+
+func TestDirectDeleteOnAClusterThatIsNoPrimaryIsQuarantined(t *testing.T) {
+	for name, isDeposed := range map[string]bool{"standby": false, "former primary": true} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(r scriptedRun) {
+				r.putKey("tmp", "value", 0)
+				r.runSteps(seedStep)
+				if isDeposed {
+					r.runSteps(promoteStep)
+					r.abandonCluster(protocol.Target, false)
+				}
+				r.deleteFromKey(protocol.Target, "tmp")
+				revision := r.clusters[protocol.Target].getRevision()
+				r.sleep(3 * time.Second)
+				strays := r.leader.monitor.DescribeCluster(protocol.Target).Adapter.Strays
+				if int64(strays.First) != revision || int64(strays.Last) != revision {
+					t.Errorf("the target has the strays %+v, expected revision %d", strays, revision)
+				}
+				r.requireValue("tmp", "value")
+				r.discardStrays(protocol.Target, strays)
+				r.runSteps(seedStep, promoteStep)
+			})
+		})
+	}
+}
+
+func TestDelayedRepairRestoresNoEarlierEpoch(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		source := r.clusters[protocol.Source]
+		r.runSteps(seedStep)
+		deleted := source.getState(protocol.Source)
+		keys, _ := source.executeTxn(protocol.NewDeletedKeysRequest(deleted))
+		r.deleteFromKey(protocol.Source, "tmp")
+		started, _ := source.executeTxn(protocol.NewRepairStartRequest())
+		delayed := protocol.NewRepair(protocol.ParseRepairStart(started), deleted, keys).NewRequest()
+		r.sleep(time.Second)
+		r.runSteps(seedStep, promoteStep)
+		r.deleteFromKey(protocol.Source, "tmp")
+		if response, _ := r.clusters[protocol.Source].executeTxn(delayed); response.Succeeded {
+			t.Error("the delayed repair has made the standby a primary")
+		}
+	})
+}

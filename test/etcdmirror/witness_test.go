@@ -1,0 +1,106 @@
+package etcdmirror
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+)
+
+// revertCluster restarts side from a copy, on which a direct client makes directWriteCount writes at once.
+func (r scriptedRun) revertCluster(side protocol.Side, copied *model, directWriteCount int) {
+	r.expectsRevert, r.clusters[side].isDestroyed = true, true
+	r.sleep(callTimeout + 100*time.Millisecond)
+	for range directWriteCount {
+		_, _ = copied.executeTxn(newTxn(newPut("direct", "value", 0)))
+	}
+	r.clusters[side].model, r.clusters[side].isDestroyed = copied, false
+}
+
+func (r scriptedRun) pauseProcesses(processes []*process, duration time.Duration) {
+	for _, p := range processes {
+		p.pausedUntil = r.now + duration
+	}
+}
+
+func TestRevertedPrimaryServesNothing(t *testing.T) {
+	const longPause = time.Minute
+	for name, keepOneWitness := range map[string]func(scriptedRun){
+		"running gateway": func(r scriptedRun) { r.clusters[protocol.Target].isDestroyed = true },
+		"standby for a starting gateway": func(r scriptedRun) {
+			r.pauseProcesses(r.bridges, longPause)
+			r.restartGateways()
+		},
+		"standby for a bridge": func(r scriptedRun) {
+			r.pauseProcesses(r.processes[:len(r.gateways)], 2*time.Second)
+			r.schedule(2*time.Second, func() { r.clusters[protocol.Target].isDestroyed = true })
+			r.restartGateways()
+			r.cutProcesses(r.processes[:len(r.gateways)], protocol.Target, r.now+longPause)
+		},
+	} {
+		for _, directWriteCount := range []int{0, 20} {
+			t.Run(name, func(t *testing.T) {
+				runScript(t, func(r scriptedRun) {
+					r.runSteps(seedStep)
+					copied, current := r.clusters[protocol.Source].takeSnapshot(), r.clusters[protocol.Source].model
+					for _, gateway := range r.gateways {
+						r.startTask(func() {
+							_ = gateway.Watch(gateway.ctx, current.getRevision(), false, func([]protocol.Revision) {})
+						})
+					}
+					for range 3 {
+						r.putKey("key", "value", 0)
+					}
+					r.clusters[protocol.Source].isDestroyed = true
+					keepOneWitness(r)
+					r.revertCluster(protocol.Source, copied, directWriteCount)
+					r.requireNoService(r.gateways[1].Gateway)
+
+					// The proof outlasts every witness.
+					r.clusters[protocol.Target].isDestroyed = true
+					r.restartGateways()
+					r.requireNoService(r.gateways[1].Gateway)
+					isRestoreAlert := func(alert core.Alert) bool { return alert.Kind == core.AlertRestoreNeeded }
+					if alerts := r.getSiteStatus().Alerts; !slices.ContainsFunc(alerts, isRestoreAlert) {
+						t.Errorf("the status has the alerts %+v, expected %s", alerts, core.AlertRestoreNeeded)
+					}
+					r.revertCluster(protocol.Source, current, 0)
+					r.requireValue("key", "value")
+				})
+			})
+		}
+	}
+}
+
+func TestRevertedTargetInSyncModeIsRolledBack(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep, promoteStep)
+		copied := r.clusters[protocol.Target].takeSnapshot()
+		r.putKey("key", "value", 0)
+		r.expectsRevert, r.clusters[protocol.Target].model = true, copied
+		r.requireValue("key", "value")
+		r.runSteps(seedStep, promoteStep)
+		r.requireValue("key", "value")
+	})
+}
+
+func TestSourceRevertedToBeforeThePromoteIsNoSecondPrimary(t *testing.T) {
+	for name, steps := range map[string][]core.Step{"before the seed": nil, "async": {seedStep}} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(r scriptedRun) {
+				r.runSteps(steps...)
+				copied := r.clusters[protocol.Source].takeSnapshot()
+				r.runSteps(seedStep, promoteStep)
+				r.putKey("key", "value", 0)
+				r.revertCluster(protocol.Source, copied, 0)
+				r.sleep(3 * time.Second)
+				r.requireValue("key", "value")
+				r.clusters[protocol.Target].isDestroyed = true
+				r.restartGateways()
+				r.requireNoService(r.gateways[0].Gateway)
+			})
+		})
+	}
+}
