@@ -36,6 +36,13 @@ func (t *clockTable) recordSample(peer nodeID, unixMicroseconds int64) {
 	t.samples[peer] = clockSample{unixMicroseconds: unixMicroseconds, arrivalTime: time.Now()}
 }
 
+// clearSamples follows a change of the members' ids, after which one clock would count twice.
+func (t *clockTable) clearSamples() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	clear(t.samples)
+}
+
 // getMedian returns the later of two middle clocks: an early one reuses revisions at the first restore already.
 func (t *clockTable) getMedian() time.Time {
 	t.mutex.Lock()

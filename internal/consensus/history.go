@@ -44,8 +44,11 @@ func findAbandoningEntry(received *envelope, appliedIndex, currentTerm uint64) (
 }
 
 // checkHistory returns errAbandonedHistory if the envelope or the checkpoint of received contradicts an entry that this
-// node has committed.
+// node has committed. It also calls checkUnpolledEnd.
 func (l *loop) checkHistory(received event) error {
+	if err := l.checkUnpolledEnd(received); err != nil {
+		return err
+	}
 	appliedIndex := l.node.getHighestCommitIndex()
 	if received.envelope != nil {
 		// l.term is 0 until Raft's first output.

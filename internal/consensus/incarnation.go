@@ -27,27 +27,49 @@ type incarnationTable struct {
 	superseded chan struct{}
 
 	mutex sync.Mutex
-	self  nodeID
+	// members gives the ids of highest.
+	members *Membership
 	// highest is indexed by nodeID-1, and is replaced, never modified. This node's element is its own incarnation.
 	highest []incarnation
 	// rival is the highest incarnation of this node that a peer has reported.
 	rival incarnation
 }
 
-func newIncarnationTable(self nodeID, size int, startTime time.Time) *incarnationTable {
-	t := &incarnationTable{self: self, superseded: make(chan struct{}, 1), highest: make([]incarnation, size)}
-	t.highest[self-1] = incarnation(max(1, startTime.UnixNano()))
+func newIncarnationTable(members *Membership, startTime time.Time) *incarnationTable {
+	t := &incarnationTable{
+		members: members, superseded: make(chan struct{}, 1), highest: make([]incarnation, members.getTableSize()),
+	}
+	t.highest[members.self-1] = incarnation(max(1, startTime.UnixNano()))
 	return t
 }
 
-// setSelf renumbers a node that has not joined yet, and whose id came from Config.Peers of a changed cluster.
-func (t *incarnationTable) setSelf(self nodeID) {
+// renumber moves each element to the id that its member has in next. The ids of a node that has not joined yet may
+// have come from Config.Peers of a changed cluster. It reports whether any id has changed.
+func (t *incarnationTable) renumber(next *Membership) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if own := t.highest[t.self-1]; self != t.self {
-		t.self, t.highest = self, nil
-		t.setLocked(self, own)
+	previous, values := t.members, t.highest
+	t.members = next
+	if previous.hasSameIDs(next) {
+		return false
 	}
+	t.highest = nil
+	for _, peer := range previous.Peers {
+		if moved, found := next.findPeer(peer.Name); found && int(peer.ID) <= len(values) {
+			t.setLocked(nodeID(moved.ID), values[peer.ID-1])
+		}
+	}
+	return true
+}
+
+// listFor is list for a handshake under members. It returns nil if the table has other ids.
+func (t *incarnationTable) listFor(members *Membership) []incarnation {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.members.hasSameIDs(members) {
+		return nil
+	}
+	return t.highest
 }
 
 func (t *incarnationTable) list() []incarnation {
@@ -60,6 +82,10 @@ func (t *incarnationTable) list() []incarnation {
 func (t *incarnationTable) admit(peer nodeID, received []incarnation) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return t.admitLocked(peer, received)
+}
+
+func (t *incarnationTable) admitLocked(peer nodeID, received []incarnation) bool {
 	if peer == 0 || int(peer) > len(received) || len(received) > int(maxMemberID) {
 		return false
 	}
@@ -67,7 +93,7 @@ func (t *incarnationTable) admit(peer nodeID, received []incarnation) bool {
 	for index, value := range received {
 		switch {
 		case value <= t.highest[index]:
-		case nodeID(index+1) == t.self:
+		case nodeID(index+1) == t.members.self:
 			t.rival = max(t.rival, value)
 			wakeup.SendSignal(t.superseded)
 		default:
@@ -79,23 +105,25 @@ func (t *incarnationTable) admit(peer nodeID, received []incarnation) bool {
 
 // admitHandshake is admit for a peer that may belong to another cluster with the same names, whose table says nothing
 // about this one. A peer of another instance changes nothing, and is refused by its instance. If either end has none
-// yet, only the two ends' elements count.
+// yet, only the two ends' elements count. received has the ids of members.
 func (t *incarnationTable) admitHandshake(
-	peer nodeID, received []incarnation, ownInstance, peerInstance instanceID,
+	members *Membership, peer nodeID, received []incarnation, ownInstance, peerInstance instanceID,
 ) bool {
-	if ownInstance != 0 && peerInstance != 0 {
-		return ownInstance != peerInstance || t.admit(peer, received)
-	}
 	t.mutex.Lock()
-	self := t.self
-	t.mutex.Unlock()
+	defer t.mutex.Unlock()
+	if !t.members.hasSameIDs(members) {
+		return false
+	}
+	if ownInstance != 0 && peerInstance != 0 {
+		return ownInstance != peerInstance || t.admitLocked(peer, received)
+	}
 	relevant := make([]incarnation, len(received))
 	for index, value := range received {
-		if member := nodeID(index + 1); member == peer || member == self && ownInstance == 0 {
+		if member := nodeID(index + 1); member == peer || member == members.self && ownInstance == 0 {
 			relevant[index] = value
 		}
 	}
-	return t.admit(peer, relevant)
+	return t.admitLocked(peer, relevant)
 }
 
 func (t *incarnationTable) setLocked(node nodeID, value incarnation) {
@@ -103,7 +131,7 @@ func (t *incarnationTable) setLocked(node nodeID, value incarnation) {
 	t.highest[node-1] = value
 }
 
-func (t *incarnationTable) isSupersededLocked() bool { return t.rival > t.highest[t.self-1] }
+func (t *incarnationTable) isSupersededLocked() bool { return t.rival > t.highest[t.members.self-1] }
 
 // raiseIfSuperseded gives a process that has not joined yet the highest incarnation, because the
 // clock may have been set back since its predecessor started. If it returns true, the process polls again.
@@ -118,7 +146,7 @@ func (t *incarnationTable) raiseIfSuperseded(now time.Time) (bool, error) {
 		return false, errSuperseded
 	}
 	// The random part separates two processes that raise theirs at once.
-	t.setLocked(t.self, t.rival+1+rand.N(incarnation(1<<20)))
+	t.setLocked(t.members.self, t.rival+1+rand.N(incarnation(1<<20)))
 	return true, nil
 }
 
@@ -137,4 +165,16 @@ func (t *incarnationTable) waitUntilSuperseded(ctx context.Context) error {
 			return errSuperseded
 		}
 	}
+}
+
+// hasSameIDs reports whether no id has two names in m and other, and no name two ids.
+func (m *Membership) hasSameIDs(other *Membership) bool {
+	for _, own := range m.Peers {
+		for _, theirs := range other.Peers {
+			if (own.ID == theirs.ID) != (own.Name == theirs.Name) {
+				return false
+			}
+		}
+	}
+	return true
 }

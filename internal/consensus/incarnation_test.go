@@ -53,7 +53,7 @@ func TestNodeRestartsAfterItsClockWasSetBack(t *testing.T) {
 	c := newTestCluster(t, codec.V2, 3)
 	c.startAll()
 	c.stop(0)
-	c.getProcess(1).incarnations.admit(1, newIncarnationTable(1, 3, time.Now().Add(time.Hour)).list())
+	c.getProcess(1).incarnations.admit(1, newIncarnationTable(newTestTable(1, 3).current.Load(), time.Now().Add(time.Hour)).list())
 	c.start(0)
 	c.write(0, 1)
 	c.verify()
@@ -61,7 +61,7 @@ func TestNodeRestartsAfterItsClockWasSetBack(t *testing.T) {
 
 func TestSupersededProcessIsIgnoredByNodeThatWasNotPolled(t *testing.T) {
 	newTable := func(self nodeID, second int64) *incarnationTable {
-		return newIncarnationTable(self, 5, time.Unix(second, 0))
+		return newIncarnationTable(newTestTable(self, 5).current.Load(), time.Unix(second, 0))
 	}
 	leader, polled, older, newer := newTable(1, 1), newTable(2, 1), newTable(3, 1), newTable(3, 2)
 	if !leader.admit(3, older.list()) || !polled.admit(3, newer.list()) || !leader.admit(2, polled.list()) {
@@ -103,7 +103,7 @@ func TestWaitingProcessYieldsToALaterOne(t *testing.T) {
 	c.stop(0)
 	c.nodes[0].isIsolated.Store(true)
 	c.start(0)
-	c.getProcess(1).incarnations.admit(1, newIncarnationTable(1, 3, time.Now()).list())
+	c.getProcess(1).incarnations.admit(1, newIncarnationTable(newTestTable(1, 3).current.Load(), time.Now()).list())
 	c.nodes[0].isIsolated.Store(false)
 	if err := c.waitForFailure(0); !errors.Is(err, errSuperseded) {
 		t.Fatalf("the waiting process stopped with %v, expected errSuperseded", err)

@@ -47,6 +47,7 @@ func (n *Node) joinCluster(ctx context.Context) (joinDecision, error) {
 		n.recovery.beginRestart()
 	}
 	n.reporter.addDeclarations(decision.declarations)
+	n.reporter.addDisks(decision.disks)
 	if err := n.prepareDisk(decision.identity); err != nil {
 		return joinDecision{}, err
 	}
@@ -113,17 +114,18 @@ func (n *Node) discardCorruptState(ctx context.Context, instance instanceID) (jo
 	return decision, n.checkpoints.drop()
 }
 
-// updateIdentity saves value before any peer can learn of it, together with the declarations that are known by now.
+// updateIdentity saves value before any peer can learn of it, with the declarations and disks that are known by now.
 func (n *Node) updateIdentity(value identity) error {
-	declarations := n.reporter.getDeclarations()
-	if value == n.savedIdentity && slices.Equal(declarations, n.savedDeclarations) {
+	known := n.reporter.getReport()
+	if value == n.savedIdentity && slices.Equal(known.Declarations, n.savedDeclarations) &&
+		slices.Equal(known.Disks, n.savedDisks) {
 		return nil
 	}
 	if err := saveIdentity(n.disk,
-		identityRecord{Identity: value, Group: n.group, Declarations: declarations}); err != nil {
+		identityRecord{Identity: value, Group: n.group, Declarations: known.Declarations, Disks: known.Disks}); err != nil {
 		return err
 	}
-	n.savedIdentity, n.savedDeclarations = value, declarations
+	n.savedIdentity, n.savedDeclarations, n.savedDisks = value, known.Declarations, known.Disks
 	n.reporter.setIdentity(value)
 	return nil
 }
@@ -182,7 +184,7 @@ func (n *Node) runRecovery(ctx context.Context, lowerBoundReached <-chan struct{
 			return cmp.Or(ctx.Err(), err)
 		}
 		// This also saves a declaration that only the peers' envelopes have brought.
-		complete.IsCopy = false
+		complete.IsCopy, complete.UnpolledEnd = false, entryID{}
 		if err := n.updateIdentity(complete); err != nil {
 			return err
 		}

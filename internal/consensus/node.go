@@ -50,6 +50,7 @@ type Node struct {
 	// savedIdentity is the identity on disk, or zero if that is unknown or its record lacks group.
 	savedIdentity     identity
 	savedDeclarations declarationTable
+	savedDisks        diskTable
 	// changeReply is the latest answer to ChangeMember.
 	changeReply atomic.Pointer[changeMessage]
 	// declarations passes an operator's declaration to the goroutine that polls, until pollsEnded is closed.
@@ -143,7 +144,7 @@ func Open(config Config) (*Node, error) {
 		return nil, fmt.Errorf("open node %s: %w", config.Node, err)
 	}
 	if stored.group == n.group {
-		n.savedIdentity, n.savedDeclarations = stored.identity, stored.declarations
+		n.savedIdentity, n.savedDeclarations, n.savedDisks = stored.identity, stored.declarations, stored.disks
 	}
 	if stored.lacksInitialCommand {
 		stored.identity.InitialCommand = string(config.InitialCommand)
@@ -161,8 +162,10 @@ func Open(config Config) (*Node, error) {
 	}
 	n.reporter = newReporter(bootID(generateID()), stored.identity, n.storage, n.members)
 	n.reporter.addDeclarations(stored.declarations)
+	n.reporter.addDisks(stored.disks)
+	n.reporter.startTime = uint64(max(0, time.Now().UnixMicro()))
 	n.clocks = newClockTable(n.tuning.readClock)
-	n.incarnations = newIncarnationTable(n.getMembers().self, n.getMembers().getTableSize(), time.Now())
+	n.incarnations = newIncarnationTable(n.getMembers(), time.Now())
 	n.transport = newTransport(n, config)
 	n.proposals = newProposalQueue(n.inbox.wake)
 	n.reads = newReadQueue(n.inbox.wake)
@@ -187,7 +190,9 @@ func (n *Node) loadMembers(stored storedState) (err error) {
 		return n.groupMismatch
 	}
 	n.members = newMemberTable(members, n.format, stored.checkpoint.id, func() {
-		n.incarnations.setSelf(n.getMembers().self)
+		if n.incarnations.renumber(n.getMembers()) {
+			n.clocks.clearSamples()
+		}
 		wakeup.SendSignal(n.inbox.wake)
 	})
 	return nil

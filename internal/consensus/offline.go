@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -26,8 +27,19 @@ func OpenDiskCopy(path, copyPath string) (*disk.Store, time.Time, error) {
 		return nil, time.Time{}, fmt.Errorf("data directory %s: %w", path, err)
 	}
 	store, err := disk.Open(copyPath, backends[format])
-	return store, modifiedAt, err
+	if err != nil {
+		return nil, time.Time{}, err
+	}
+	if err := store.CheckComplete(); err != nil {
+		return nil, time.Time{}, errors.Join(fmt.Errorf("data directory %s is incomplete: %w; copy it again, or use "+
+			"another node's; to accept the loss of its last writes, replace %s by an empty file", path, err,
+			disk.IdentitiesName), store.Close())
+	}
+	return store, modifiedAt, nil
 }
+
+// AdoptDiskCopy is disk.AdoptCopy.
+func AdoptDiskCopy(path string) error { return disk.AdoptCopy(path, backends) }
 
 // ReadStoredLog reads store without a cluster. initialCommand is Config.InitialCommand.
 func ReadStoredLog(store *disk.Store, initialCommand []byte) (*StoredLog, error) {

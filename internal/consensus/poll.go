@@ -104,6 +104,7 @@ func (n *Node) waitForLowerBound(ctx context.Context, lowerBoundReached <-chan s
 		if own := n.reporter.getReport().Identity; result.err == nil &&
 			result.decision.identity.Instance == own.Instance {
 			n.reporter.addDeclarations(result.decision.declarations)
+			n.reporter.addDisks(result.decision.disks)
 			if err := n.updateIdentity(own); err != nil {
 				return err
 			}

@@ -3,14 +3,11 @@ package consensus
 import (
 	"errors"
 	"log/slog"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
-	"github.com/zorvanne/cutover/internal/consensus/disk"
 	"github.com/zorvanne/cutover/test/crashfs"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -97,7 +94,7 @@ func TestPowerLossOfEveryNodeKeepsAcknowledgedCommands(t *testing.T) {
 				c.useFileSystem(files)
 				for _, node := range c.nodes {
 					// crashfs has rebuilt the directory with other inodes.
-					testsupport.RequireNoError(t, os.Remove(filepath.Join(node.directory, disk.IdentitiesName)))
+					testsupport.RequireNoError(t, AdoptDiskCopy(node.directory))
 				}
 				c.startAll()
 				c.verify()

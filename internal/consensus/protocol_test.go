@@ -102,7 +102,7 @@ func FuzzEnvelope(f *testing.F) {
 func FuzzHandshake(f *testing.F) {
 	node := &Node{logger: slog.Default(), disk: &disk.Store{}, members: newTestTable(1, 2)}
 	node.reporter = newReporter(1, identity{}, newLogStorage(func() entryID { return entryID{} }), node.members)
-	node.incarnations = newIncarnationTable(1, 2, time.Unix(0, 1))
+	node.incarnations = newIncarnationTable(newTestTable(1, 2).current.Load(), time.Unix(0, 1))
 	acceptor := newTransport(node, Config{Cluster: "test"})
 	for _, isV1 := range []bool{true, false} {
 		greeting := hello{

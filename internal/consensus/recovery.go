@@ -28,6 +28,9 @@ type identity struct {
 	CopiedEnd entryID `field:"6"`
 	// IsCopy is set from when disk.Store.IsCopy is found until the node has passed a read barrier.
 	IsCopy bool `field:"8"`
+	// UnpolledEnd is the end of the log of a disk that has returned after a restart with another disk in its place.
+	// It is set until the node has passed a read barrier; see diskTable.
+	UnpolledEnd entryID `field:"9"`
 }
 
 // report is a node's answer to a poll.
@@ -48,6 +51,9 @@ type report struct {
 	Declarations declarationTable `field:"11"`
 	// MembersEntry is memberRecord.Entry of the node's membership.
 	MembersEntry entryID `field:"12"`
+	// StartTime is when this process started, in Unix microseconds.
+	StartTime uint64    `field:"13"`
+	Disks     diskTable `field:"14"`
 }
 
 // joinDecision is how a restarted node may take part.
@@ -71,6 +77,8 @@ type joinDecision struct {
 	committed entryID
 	// declarations includes those that the peers know, and this poll's own.
 	declarations declarationTable
+	// disks is the same for the disks that polls have counted.
+	disks diskTable
 }
 
 // The commands with which an operator ends a JoinWait.
@@ -124,7 +132,7 @@ func decideJoin(
 	// logs holds the voters' disks that count. The others are as good as empty.
 	var logs []report
 	if own.Identity.Instance == instance {
-		decision.declarations = own.Declarations
+		decision.declarations, decision.disks = own.Declarations, own.Disks
 		if members.isVoter(self) {
 			logs = append(logs, own)
 		}
@@ -136,6 +144,7 @@ func decideJoin(
 		isUnused = isUnused && other.isUnused()
 		if other.Identity.Instance == instance {
 			decision.declarations = decision.declarations.merge(other.Declarations)
+			decision.disks = decision.disks.merge(other.Disks)
 		}
 	}
 	if own.Last.Index > 0 && decision.declarations.isMissedBy(self, own.Declarations) {
@@ -163,6 +172,7 @@ func decideJoin(
 	decision.isFromCopies = decision.isUnverified && countOriginals(logs) < requiredCount
 	decision.committed = findCommittedEntry(size, members.Entry, logs)
 	decision.declarations = decision.declarations.withDeclaration(declared)
+	decision.recordDisks(self, own, answers)
 	switch completeCount := countComplete(logs, instance); {
 	case verifierCount >= requiredCount, missingCount == 0 && completeCount >= requiredCount:
 		// The complete disks intersect every quorum, so no committed entry is known to be lost.

@@ -21,7 +21,7 @@ import (
 func (c *testCluster) copyDirectory(index int) string {
 	backup := filepath.Join(c.t.TempDir(), "backup")
 	testsupport.RequireNoError(c.t, os.CopyFS(backup, os.DirFS(c.nodes[index].directory)))
-	testsupport.RequireNoError(c.t, os.RemoveAll(filepath.Join(backup, disk.IdentitiesName)))
+	testsupport.RequireNoError(c.t, AdoptDiskCopy(backup))
 	return backup
 }
 
@@ -32,6 +32,7 @@ func (c *testCluster) eraseDirectory(index int) {
 func (c *testCluster) restoreDirectory(index int, backup string) {
 	c.eraseDirectory(index)
 	testsupport.RequireNoError(c.t, os.CopyFS(c.nodes[index].directory, os.DirFS(backup)))
+	testsupport.RequireNoError(c.t, AdoptDiskCopy(c.nodes[index].directory))
 }
 
 // rewriteLog applies change to the newest log segment that holds a command.
@@ -62,6 +63,8 @@ func (c *testCluster) corruptLog(index int) {
 // tearLog cuts the log in the middle of an entry that the node has acknowledged.
 func (c *testCluster) tearLog(index int) {
 	c.rewriteLog(index, func(data []byte) []byte { return data[:bytes.LastIndex(data, []byte(commandMarker))] })
+	// A crash, unlike the stop that preceded this, does not record the end of the log.
+	testsupport.RequireNoError(c.t, AdoptDiskCopy(c.nodes[index].directory))
 }
 
 func (c *testCluster) changeStore(index int, change func(store *disk.Store) error) {

@@ -9,9 +9,11 @@ import (
 
 // reporter answers polls, at any time and without the loop.
 type reporter struct {
-	boot    bootID
-	storage *logStorage
-	members *memberTable
+	boot bootID
+	// startTime is report.StartTime.
+	startTime uint64
+	storage   *logStorage
+	members   *memberTable
 	// pollCount is peerHeader.PollCount.
 	pollCount atomic.Uint64
 	// canVerify is report.CanVerify.
@@ -21,6 +23,7 @@ type reporter struct {
 
 	mutex    sync.Mutex
 	identity identity
+	disks    diskTable
 	// pollers holds the process of each peer that polled last.
 	pollers map[nodeID]bootID
 }
@@ -52,7 +55,7 @@ func (r *reporter) getReport() report {
 		Identity: r.identity, Term: term, Last: last, Boot: r.boot, CanVerify: canVerify,
 		Declarations: r.getDeclarations(),
 		Accepted:     r.storage.listAccepted(), HasAcceptedField: true, Checkpoint: r.storage.getCheckpointID(),
-		MembersEntry: r.members.current.Load().Entry,
+		MembersEntry: r.members.current.Load().Entry, StartTime: r.startTime, Disks: r.disks,
 	}
 }
 
@@ -75,4 +78,10 @@ func (r *reporter) addDeclarations(received declarationTable) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.declarations.Store(new(r.getDeclarations().merge(received)))
+}
+
+func (r *reporter) addDisks(received diskTable) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.disks = r.disks.merge(received)
 }

@@ -144,7 +144,7 @@ func (c *testCluster) answerOnlyPolls(index int, directory string) (stop func())
 		Dial: network.DialTCP, Disk: store, Machine: &listMachine{}, Logger: logger,
 	})
 	testsupport.RequireNoError(c.t, err)
-	n.incarnations = newIncarnationTable(n.getMembers().self, len(c.peers), time.Unix(0, 1))
+	n.incarnations = newIncarnationTable(n.getMembers(), time.Unix(0, 1))
 	ctx, cancel := context.WithCancel(c.t.Context())
 	var group errgroup.Group
 	group.Go(func() error { return n.transport.acceptConnections(ctx, &group) })

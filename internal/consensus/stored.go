@@ -50,6 +50,7 @@ type identityRecord struct {
 	// Group is zero in a record of feature version 2, and until a replaced directory has joined.
 	Group        raftGroup        `field:"4"`
 	Declarations declarationTable `field:"5"`
+	Disks        diskTable        `field:"6"`
 }
 
 type membersRoot struct {
@@ -63,6 +64,8 @@ type checkpointRecord struct {
 	Data    []byte  `field:"3"`
 	// ClockTermStarts is checkpoint.clockTermStarts.
 	ClockTermStarts []entryID `field:"4"`
+	// MembersEntry is memberRecord.Entry of the membership that was stored before the checkpoint.
+	MembersEntry entryID `field:"5"`
 }
 
 // storedState is what a node finds on its disk.
@@ -70,6 +73,7 @@ type storedState struct {
 	identity     identity
 	group        raftGroup
 	declarations declarationTable
+	disks        diskTable
 	// members is zero unless the membership has changed.
 	members memberRecord
 	// lacksInitialCommand means that release v0.1.0 wrote identity.
@@ -105,6 +109,10 @@ func loadStoredState(store *disk.Store) (storedState, error) {
 	if err != nil {
 		return storedState{}, err
 	}
+	if membersData.Record.Entry.isBefore(checkpointData.MembersEntry) {
+		return storedState{}, fmt.Errorf("%w: the %q root is missing or older than the membership of log index %d",
+			disk.ErrCorrupt, membersRootName, checkpointData.MembersEntry.Index)
+	}
 	log, err := store.ReadLog()
 	if err != nil {
 		return storedState{}, fmt.Errorf("read the log: %w", err)
@@ -114,6 +122,7 @@ func loadStoredState(store *disk.Store) (storedState, error) {
 		identity:     identityData.Identity,
 		group:        identityData.Group,
 		declarations: identityData.Declarations,
+		disks:        identityData.Disks,
 		members:      membersData.Record,
 		checkpoint: checkpoint{
 			id: base, root: disk.Root{Data: checkpointData.Data, Chunks: chunks},
@@ -194,9 +203,15 @@ func saveMemberRecord(store *disk.Store, record memberRecord) error {
 	return nil
 }
 
+// saveCheckpoint follows saveMemberRecord.
 func saveCheckpoint(store *disk.Store, value checkpoint) error {
+	var members membersRoot
+	if _, err := loadRecord(store, membersRootName, &members, &members.Version); err != nil {
+		return err
+	}
 	data := store.Format().Append(nil, &checkpointRecord{
 		Version: recordVersion, ID: value.id, Data: value.root.Data, ClockTermStarts: value.clockTermStarts,
+		MembersEntry: members.Record.Entry,
 	})
 	if err := store.SaveRoot(checkpointRootName, disk.Root{Data: data, Chunks: value.root.Chunks}); err != nil {
 		return fmt.Errorf("save the checkpoint at index %d: %w", value.id.Index, err)

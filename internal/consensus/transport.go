@@ -147,7 +147,7 @@ func (t *transport) connectTo(
 	greeting.Boot, greeting.Instance = t.node.reporter.boot, t.node.reporter.getReport().Identity.Instance
 	greeting.Record = members.getRecord()
 	c := newConnection(ctx, socket, t.node.format)
-	greeting.Version, greeting.Incarnations = version.Current, t.node.incarnations.list()
+	greeting.Version, greeting.Incarnations = version.Current, t.node.incarnations.listFor(members)
 	greeting.Clock = t.node.clocks.readOwn().UnixMicro()
 	answer, err := sendHello(c, greeting, deadline)
 	t.node.reconcileRecord(answer.Record)
@@ -155,7 +155,7 @@ func (t *transport) connectTo(
 		t.logAddressMismatch(peer, t.node.members.name, greeting.Address, target.Name, answer.ExpectedAddress)
 	}
 	isAdmitted := answer.IsProbe ||
-		t.node.incarnations.admitHandshake(peer, answer.Incarnations, greeting.Instance, answer.Instance)
+		t.node.incarnations.admitHandshake(members, peer, answer.Incarnations, greeting.Instance, answer.Instance)
 	if err == nil {
 		if err = t.node.checkPeerVersion(peer, answer.Version); err != nil {
 			err = fmt.Errorf("%w: %w", errRefused, err)
@@ -327,8 +327,9 @@ func (t *transport) decideHandshakeResponse(greeting hello) handshakeResponse {
 	}
 	instance := t.node.reporter.getReport().Identity.Instance
 	// This precedes answerPoll, so a peerHeader with the new PollCount travels with the new incarnation.
-	isAdmitted, incarnations := t.node.incarnations.admitHandshake(greeting.From, greeting.Incarnations, instance,
-		greeting.Instance), t.node.incarnations.list()
+	isAdmitted := t.node.incarnations.admitHandshake(members, greeting.From, greeting.Incarnations, instance,
+		greeting.Instance)
+	incarnations := t.node.incarnations.listFor(members)
 	switch {
 	case !isAdmitted:
 		return handshakeResponse{

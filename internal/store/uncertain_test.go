@@ -3,13 +3,12 @@ package store_test
 import (
 	"context"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
-	"github.com/zorvanne/cutover/internal/consensus/disk"
+	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -19,7 +18,7 @@ import (
 func (c *testCluster) copyDirectory(directory string) string {
 	backup := c.t.TempDir()
 	testsupport.RequireNoError(c.t, os.CopyFS(backup, os.DirFS(directory)))
-	testsupport.RequireNoError(c.t, os.RemoveAll(filepath.Join(backup, disk.IdentitiesName)))
+	testsupport.RequireNoError(c.t, consensus.AdoptDiskCopy(backup))
 	return backup
 }
 

@@ -49,7 +49,7 @@ var syncSites = map[string]crashTest{
 	"consensus/log_sync.go appendAndSync AppendLog":                votesTest,
 	"consensus/disk/directory.go CreateDirectory SyncDirectory":    writesTest,
 	"consensus/disk/directory.go OpenSubdirectory SyncDirectory":   recoveryTest,
-	"consensus/disk/directory.go SaveFile SyncDirectory":           savedFileTest,
+	"consensus/disk/directory.go replaceFile SyncDirectory":        savedFileTest,
 	"consensus/disk/directory.go SyncDirectory syncPath":           writesTest,
 	"consensus/disk/directory.go WriteFile Sync":                   writesTest,
 	"consensus/disk/directory.go syncPath Sync":                    writesTest,

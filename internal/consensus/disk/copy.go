@@ -21,13 +21,7 @@ func CopyDirectory(
 	}
 	defer func() { err = errors.Join(err, unlockDirectory(lockFile)) }()
 	files := os.DirFS(directory)
-	for _, candidate := range []codec.Format{codec.V1, codec.V2} {
-		// The pattern is valid.
-		if markers, _ := fs.Glob(files, markerPrefix+candidate.String()+".*"); len(markers) > 0 {
-			format = candidate
-		}
-	}
-	if format == 0 {
+	if format = findFormat(files); format == 0 {
 		return 0, time.Time{}, errors.New("it has no format marker, so it is not a node's data directory")
 	}
 	files = storeFiles{files, backends[format]}
@@ -45,6 +39,40 @@ func CopyDirectory(
 		return 0, time.Time{}, err
 	}
 	return format, modifiedAt, os.CopyFS(copyPath, files)
+}
+
+// findFormat returns the format that a directory's marker names, or 0.
+func findFormat(files fs.FS) (format codec.Format) {
+	for _, candidate := range []codec.Format{codec.V1, codec.V2} {
+		// The pattern is valid.
+		if markers, _ := fs.Glob(files, markerPrefix+candidate.String()+".*"); len(markers) > 0 {
+			format = candidate
+		}
+	}
+	return format
+}
+
+// AdoptCopy records the files of a copied data directory as the originals. Rehearsals use it to emulate the revert of a
+// volume. It does nothing in a directory without a marker or without chunk storage.
+func AdoptCopy(directory string, backends map[codec.Format]Backend) error {
+	format := findFormat(os.DirFS(directory))
+	if format == 0 {
+		return nil
+	}
+	s := &Store{backend: backends[format], directory: directory}
+	number, err := s.readMarker()
+	if err != nil {
+		return err
+	}
+	s.requiredVersion.Store(uint32(number))
+	record, err := s.readCurrentIdentities()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	record.ID = generateRecordID()
+	return writeIdentities(directory, &s.backend, record)
 }
 
 // storeFiles omits the subdirectories that Open does not read, such as corrupt contents and a volume's lost+found.

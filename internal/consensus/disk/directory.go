@@ -13,6 +13,9 @@ import (
 // primaryMarkerName is the empty file with which release v0.1.0 recorded that a node was created as a primary.
 const primaryMarkerName = "ROLE-primary"
 
+// temporarySuffix ends the name of a file until replaceFile has written it.
+const temporarySuffix = ".tmp"
+
 // HasPrimaryMarker reports whether release v0.1.0 created the directory for a node of a primary cluster.
 func (s *Store) HasPrimaryMarker() (bool, error) {
 	_, err := os.Stat(filepath.Join(s.directory, primaryMarkerName))
@@ -97,17 +100,19 @@ func WriteFile(path string, data []byte) error {
 // SaveFile atomically and durably creates or replaces the file called name in the data directory.
 // It waits on a full disk as AppendLog does.
 func (s *Store) SaveFile(name string, contents []byte) error {
-	path := filepath.Join(s.directory, name)
-	err := s.writeOrWait(func() error {
-		if err := WriteFile(path+".tmp", contents); err != nil {
-			return err
-		}
-		return os.Rename(path+".tmp", path)
-	})
-	if err != nil {
+	return s.writeOrWait(func() error { return replaceFile(s.directory, name, contents) })
+}
+
+// replaceFile renames the file with temporarySuffix, whose inode it keeps if it exists.
+func replaceFile(directory, name string, contents []byte) error {
+	path := filepath.Join(directory, name)
+	if err := WriteFile(path+temporarySuffix, contents); err != nil {
 		return err
 	}
-	return SyncDirectory(s.directory)
+	if err := os.Rename(path+temporarySuffix, path); err != nil {
+		return err
+	}
+	return SyncDirectory(directory)
 }
 
 // SyncDirectory makes the entries of directory durable.

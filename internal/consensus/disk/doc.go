@@ -32,6 +32,7 @@
 //
 // The file file-identities holds a random id, and the identities of the marker and of the chunks' file or directories.
 // Each segment's header holds that id and the segment's own identity. A segment with another id, or none as in v0.2.0,
-// is not checked. A damaged file makes the directory a copy. A node replaces the file when it joins with a new or
-// copied directory.
+// is not checked. The file also holds its own identity and the end of the log, and is replaced at each new segment and
+// at Close. The directory is a copy if the file is damaged or missing, or the log ends earlier. A node draws a new id
+// when it joins with a new or copied directory.
 package disk

@@ -72,6 +72,39 @@ func TestRestoredFilesAreACopy(t *testing.T) {
 	}
 }
 
+// A tool such as rsync skips the files that have not changed since the backup, and deletes the newer ones.
+func TestRestoreOfOnlyTheChangedFilesIsACopy(t *testing.T) {
+	for _, backend := range backends {
+		for name, restoreRecord := range map[string]func(directory, backup string){
+			"skipped":  func(string, string) {},
+			"replaced": func(directory, backup string) { restoreEntries(t, directory, backup, disk.IdentitiesName) },
+			"overwritten": func(directory, backup string) {
+				contents, err := os.ReadFile(filepath.Join(backup, disk.IdentitiesName))
+				testsupport.RequireNoError(t, err)
+				writeFile(t, filepath.Join(directory, disk.IdentitiesName), contents)
+			},
+			"deleted": func(directory, _ string) {
+				testsupport.RequireNoError(t, os.Remove(filepath.Join(directory, disk.IdentitiesName)))
+			},
+		} {
+			directory := t.TempDir()
+			extendLog(t, backend, directory, true)
+			backup := copyDirectory(t, directory)
+			time.Sleep(20 * time.Millisecond) // as in restoreEntries
+			store := openStore(t, backend, directory)
+			testsupport.RequireNoError(t, store.AppendLog(nil, newEntries(3, 4, 1, 10), true))
+			closeStore(t, store)
+			segments, err := filepath.Glob(filepath.Join(directory, backend.LogDirectory, "*.log"))
+			testsupport.RequireNoError(t, err)
+			testsupport.RequireNoError(t, os.Remove(segments[len(segments)-1]))
+			restoreRecord(directory, backup)
+			if !readIsCopy(t, backend, directory) {
+				t.Errorf("%s: IsCopy is false without the last segment, and with the record %s", backend.Format, name)
+			}
+		}
+	}
+}
+
 func TestMaintainedDirectoryIsNotACopy(t *testing.T) {
 	// runEarlierRelease hides the record from change, whose segments then have no identity.
 	runEarlierRelease := func(directory string, change func()) {

@@ -39,8 +39,8 @@ type writeAheadLog struct {
 	// Open is never extended, because valid unsynced records may follow its torn tail.
 	file *os.File
 	salt uint64
-	// identityRecordID is the identityRecord.ID for new segments, or 0.
-	identityRecordID uint64
+	// identities is the directory's record, or zero while the files do not match one.
+	identities identityRecord
 	// Invariant: syncedSize <= size, the valid bytes of the last segment.
 	size, syncedSize int64
 	record           logRecord
@@ -108,7 +108,7 @@ func (l *writeAheadLog) appendRecord(state *raftpb.HardState, entries []*raftpb.
 	if l.failure != nil || state == nil && len(entries) == 0 {
 		return 0, l.failure
 	}
-	if l.file == nil || l.size >= segmentBytes || l.segments[len(l.segments)-1].identityRecordID != l.identityRecordID {
+	if l.file == nil || l.size >= segmentBytes || l.segments[len(l.segments)-1].identityRecordID != l.identities.ID {
 		if err := l.startSegment(false); err != nil {
 			return 0, err
 		}
@@ -186,9 +186,12 @@ func (l *writeAheadLog) close() error {
 	defer l.mutex.Unlock()
 	var err error
 	if l.file != nil && l.failure == nil {
-		// The empty record is optional, so its failure is not an error.
-		if err = l.syncSegment(0); err == nil && l.writeRecord(&logRecord{}) == nil {
-			_ = l.syncSegment(0)
+		// Both records are optional, so their failure is not an error.
+		if err = l.syncSegment(0); err == nil {
+			_ = l.recordEnd()
+			if l.writeRecord(&logRecord{}) == nil {
+				_ = l.syncSegment(0)
+			}
 		}
 	}
 	if l.file != nil {

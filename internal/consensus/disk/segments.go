@@ -89,7 +89,7 @@ func (l *writeAheadLog) startSegment(reset bool) error {
 		l.sparePaths = append(l.sparePaths, l.newSparePath())
 	}
 	header := segmentHeader{
-		Salt: rand.Uint64(), PreviousSize: l.size, Reset: reset, State: l.state, IdentityRecordID: l.identityRecordID,
+		Salt: rand.Uint64(), PreviousSize: l.size, Reset: reset, State: l.state, IdentityRecordID: l.identities.ID,
 	}
 	path := l.getSegmentPath(sequence)
 	headerSize, err := l.installSegment(l.sparePaths[len(l.sparePaths)-1], sequence, header)
@@ -113,7 +113,7 @@ func (l *writeAheadLog) startSegment(reset bool) error {
 	}
 	l.segments = append(l.segments, segment{sequence: sequence, identityRecordID: header.IdentityRecordID})
 	l.salt, l.size, l.syncedSize, l.recovered = header.Salt, headerSize, headerSize, nil
-	return nil
+	return l.recordEnd()
 }
 
 // installSegment completes header with the spare's identity, and returns the size of its frame.

@@ -73,6 +73,8 @@ type Store struct {
 	references *referenceTable
 	space      spaceState
 	identities identityState
+	// incompleteness is the result of CheckComplete.
+	incompleteness error
 	// blobFailure is the first permanent failure of blobs, or nil.
 	blobFailure atomic.Pointer[error]
 

@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/zorvanne/cutover/internal/consensus/disk"
+	"github.com/zorvanne/cutover/internal/consensus"
 )
 
 const corruptionBytes = 64
@@ -68,12 +68,13 @@ func (processes Processes) CopyDisks() (restore func() error, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, path := range copies.Paths {
-		if err := os.RemoveAll(filepath.Join(path, disk.IdentitiesName)); err != nil {
-			return nil, err
+	return func() error {
+		problems := []error{copies.ReplaceOriginals()}
+		for _, process := range copies.processes {
+			problems = append(problems, consensus.AdoptDiskCopy(process.DataDirectory))
 		}
-	}
-	return copies.ReplaceOriginals, nil
+		return errors.Join(problems...)
+	}, nil
 }
 
 // CorruptDisks inverts up to corruptionBytes bytes in each large file of
