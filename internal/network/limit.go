@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"syscall"
 
@@ -54,12 +55,14 @@ func listenWithLimit(address string, maxCount int64) (net.Listener, error) {
 		return nil, err
 	}
 	tcp := listener.(*net.TCPListener)
-	return &limitedListener{TCPListener: tcp, maxCount: maxCount, releaseSocket: socket.CloseListenerFirstAtExit(tcp)},
-		nil
+	return &limitedListener{
+		TCPListener: tcp, maxCount: maxCount, releaseSocket: socket.CloseListenerFirstAtExit(tcp),
+		idleByHost: map[netip.Addr]*list.List{}, busiest: list.New(),
+	}, nil
 }
 
-// limitedListener holds at most maxCount connections. A further one replaces the connection that has been
-// idle for longest. If none is idle, it is closed at once, so that its client tries another server.
+// limitedListener holds at most maxCount connections. A further one replaces an idle connection; see findReplaced.
+// If none is idle, it is closed at once, so that its client tries another server.
 type limitedListener struct {
 	*net.TCPListener
 	maxCount      int64
@@ -69,6 +72,9 @@ type limitedListener struct {
 	count int64
 	// idle holds the *countedConnection values that are idle, the oldest first.
 	idle list.List
+	// idleByHost holds them for each host that has any. busiest is the list that last grew beyond all others.
+	idleByHost map[netip.Addr]*list.List
+	busiest    *list.List
 }
 
 func (l *limitedListener) Close() error {
@@ -92,6 +98,7 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 			raw := socket.WrapRaw(conn)
 			counted := &countedConnection{
 				Conn: raw, TryWriter: socket.NewTryWriter(raw), Parker: socket.NewParker(raw), listener: l,
+				host: conn.RemoteAddr().(*net.TCPAddr).AddrPort().Addr(),
 			}
 			counted.setIdle(true)
 			return counted, nil
@@ -108,11 +115,21 @@ func (l *limitedListener) admitConnection() (replaced *countedConnection, isAdmi
 		if l.idle.Len() == 0 {
 			return nil, false
 		}
-		replaced = l.idle.Front().Value.(*countedConnection)
+		replaced = l.findReplaced()
 		replaced.removeFromListener()
 	}
 	l.count++
 	return replaced, true
+}
+
+// findReplaced returns the connection that has been idle for longest, unless the busiest host has more idle ones than
+// its host. So a host that opens connections without completing a handshake replaces only its own.
+func (l *limitedListener) findReplaced() *countedConnection {
+	oldest := l.idle.Front().Value.(*countedConnection)
+	if l.busiest.Len() > l.idleByHost[oldest.host].Len() {
+		return l.busiest.Front().Value.(*countedConnection)
+	}
+	return oldest
 }
 
 // MarkInUse keeps a full listener from closing conn for a new connection. An accepted connection is idle until
@@ -156,18 +173,29 @@ type countedConnection struct {
 	socket.TryWriter
 	socket.Parker
 	listener *limitedListener
-	// listener.mutex guards idleElement, which is nil while the connection is in use, isRemoved and releaseSocket.
-	idleElement   *list.Element
-	isRemoved     bool
-	releaseSocket func()
+	host     netip.Addr
+	// listener.mutex guards the fields below. The elements are nil while the connection is in use.
+	idleElement, hostElement *list.Element
+	isRemoved                bool
+	releaseSocket            func()
 }
 
 func (c *countedConnection) setIdle(isIdle bool) {
 	c.listener.mutex.Lock()
 	defer c.listener.mutex.Unlock()
 	c.removeFromIdleList()
-	if isIdle && !c.isRemoved {
-		c.idleElement = c.listener.idle.PushBack(c)
+	if !isIdle || c.isRemoved {
+		return
+	}
+	l := c.listener
+	ofHost := l.idleByHost[c.host]
+	if ofHost == nil {
+		ofHost = list.New()
+		l.idleByHost[c.host] = ofHost
+	}
+	c.idleElement, c.hostElement = l.idle.PushBack(c), ofHost.PushBack(c)
+	if ofHost.Len() > l.busiest.Len() {
+		l.busiest = ofHost
 	}
 }
 
@@ -175,7 +203,11 @@ func (c *countedConnection) setIdle(isIdle bool) {
 func (c *countedConnection) removeFromIdleList() {
 	if c.idleElement != nil {
 		c.listener.idle.Remove(c.idleElement)
-		c.idleElement = nil
+		ofHost := c.listener.idleByHost[c.host]
+		if ofHost.Remove(c.hostElement); ofHost.Len() == 0 {
+			delete(c.listener.idleByHost, c.host)
+		}
+		c.idleElement, c.hostElement = nil, nil
 	}
 }
 
