@@ -170,6 +170,8 @@ type RenewRequest struct {
 	// element backdates the start of the TTL to that reading of the lease clock, by at most half the TTL.
 	// It also states that the holder renews every third of the TTL, so that the store can tell when it is late.
 	SendClocks []time.Duration `field:"3"`
+	// Owners is empty, or has one element for each of IDs: the Request.LeaseOwner of a renewal that a node has merged.
+	Owners []LeaseOwner `field:"8"`
 }
 
 // InspectLeaseRequest reads one lease's remaining time and, optionally, its keys.

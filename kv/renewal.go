@@ -50,6 +50,7 @@ type LeaseRenewal struct {
 	Lease     LeaseID
 	ID        RequestID
 	SendClock time.Duration
+	Owner     LeaseOwner
 }
 
 // GetRenewal returns the renewal of r.IDs[index], with zero values for the fields that r omits.
@@ -61,15 +62,18 @@ func (r *RenewRequest) GetRenewal(index int) LeaseRenewal {
 	if index < len(r.SendClocks) {
 		renewal.SendClock = r.SendClocks[index]
 	}
+	if index < len(r.Owners) {
+		renewal.Owner = r.Owners[index]
+	}
 	return renewal
 }
 
 func (r *RenewRequest) validate() error {
-	for _, count := range []int{len(r.RenewalIDs), len(r.SendClocks)} {
+	for _, count := range []int{len(r.RenewalIDs), len(r.SendClocks), len(r.Owners)} {
 		if count != 0 && count != len(r.IDs) {
 			return NewError(CodeInvalidRequest,
-				"renewal has %d RenewalIDs and %d SendClocks; expected 0 or %d of each, as IDs has",
-				len(r.RenewalIDs), len(r.SendClocks), len(r.IDs))
+				"renewal has %d RenewalIDs, %d SendClocks and %d Owners; expected 0 or %d of each, as IDs has",
+				len(r.RenewalIDs), len(r.SendClocks), len(r.Owners), len(r.IDs))
 		}
 	}
 	return nil

@@ -12,8 +12,8 @@ type Revision int64
 // LeaseID identifies a lease. Zero means no lease.
 type LeaseID int64
 
-// GrantID tells apart the successive leases with one LeaseID. It is 0 if the store chose
-// the LeaseID, which is then new, and for a lease from before feature version 3.
+// GrantID tells apart the successive leases with one LeaseID. It is 0 or UnownedGrantID if the store chose
+// the LeaseID, which is then new, and 0 for a lease from before feature version 3.
 type GrantID uint64
 
 // KeyspaceID is a random number that tells one site's data from another's. Zero means none, or not known yet.

@@ -43,10 +43,7 @@ func newServeBridgeCommand() *cobra.Command {
 				return err
 			}
 			if site.IsEtcd() {
-				if site.Target.Identity != "" {
-					// Only a bridge may send batches of writes to v2.
-					site.Target.Identity = getIdentityDirectory(command, loaded.Certs, certs.GetBridge(site.Name, name))
-				}
+				site.Target.Identity = getIdentityDirectory(command, loaded.Certs, certs.GetBridge(site.Name, name))
 				return serveEtcdBridge(command.Context(), site, name)
 			}
 			policy, err := loadServerPolicy(command, loaded.Certs, certs.GetBridge(site.Name, name))

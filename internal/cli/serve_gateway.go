@@ -114,6 +114,7 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 		return err
 	}
 	if site.IsEtcd() {
+		site.Target.Identity = cmp.Or(site.Target.Identity, getIdentityDirectory(command, certsRoot, identity))
 		return serveEtcdGateway(command, options, site, own)
 	}
 	policy, err := loadServerPolicy(command, certsRoot,

@@ -65,12 +65,17 @@ running until this command has checked it. From then on it refuses every write.`
 				"backup --help", site.Target.Version)
 		}
 		saving := etcd.SnapshotOptions{Destroyed: kv.ClusterName(*destroyed), AcceptsOlderStandby: *acceptsOlder}
+		dial := network.DialFunc(network.DialTCP)
 		if site.Target.Version == codec.V2 {
-			if saving.Credentials, err = loadOperatorCredentials(command, migration); err != nil {
+			credentials, err := loadOperatorCredentials(command, migration)
+			if err != nil {
 				return err
 			}
+			// Only an operator may freeze v2.
+			site.Target.Identity = ""
+			dial = certs.NewSiteDialer(credentials, dial, site)
 		}
-		connections, err := etcd.OpenSite(site, network.DialTCP)
+		connections, err := etcd.OpenSite(site, dial)
 		if err != nil {
 			return err
 		}

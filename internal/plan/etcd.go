@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/network/security"
 )
 
 // TLSFiles names PEM files of etcd's own PKI. Each process opens them on its own machine. The zero value is plaintext.
@@ -60,13 +61,25 @@ func (f TLSFiles) loadCertificate() (*tls.Config, error) {
 	}
 	config := &tls.Config{MinVersion: tls.VersionTLS12}
 	if f.Cert != "" {
-		certificate, err := tls.LoadX509KeyPair(f.Cert, f.Key)
+		certificate, err := loadKeyPair(f.Cert, f.Key)
 		if err != nil {
 			return nil, fmt.Errorf("load cert %s and key %s: %w", f.Cert, f.Key, err)
 		}
 		config.Certificates = []tls.Certificate{certificate}
 	}
 	return config, nil
+}
+
+func loadKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, err := os.ReadFile(certificatePath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := os.ReadFile(keyPath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return security.ParseKeyPair(certificatePath, certificate, key)
 }
 
 func loadAuthorities(paths []string) (*x509.CertPool, error) {
@@ -76,11 +89,11 @@ func loadAuthorities(paths []string) (*x509.CertPool, error) {
 			continue
 		}
 		data, err := os.ReadFile(path)
+		if err == nil {
+			err = security.AddAuthorities(pool, path, data)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("load ca: %w", err)
-		}
-		if !pool.AppendCertsFromPEM(data) {
-			return nil, fmt.Errorf("ca %s holds no PEM certificate", path)
 		}
 	}
 	return pool, nil
@@ -130,10 +143,6 @@ func (v *validator) checkEtcdSite(path fieldPath, site Site) {
 	const misplacedIdentity = "it applies only to the v2 target of a source with version etcd"
 	v.require(site.Source.Identity == "", path.appendKey("source").appendKey("identity"), misplacedIdentity)
 	v.require(isToV2 || site.Target.Identity == "", targetPath.appendKey("identity"), misplacedIdentity)
-	v.require(!isToV2 || !v.hasCerts || site.Target.Identity != "", targetPath,
-		"identity is required with certs; expected the directory of a gateway's identity, such as "+
-			"certs/gateway/%s/NAME",
-		site.Name)
 	tlsPath := path.appendKey("gateway_tls")
 	if !site.IsEtcd() {
 		v.require(site.GatewayTLS == TLSFiles{}, tlsPath, "it applies only to version etcd")

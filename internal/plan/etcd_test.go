@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"encoding/pem"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -61,11 +63,11 @@ func TestInvalidEtcdPlansAreRefused(t *testing.T) {
 	}
 }
 
-func TestV2TargetNeedsAnIdentityWithCerts(t *testing.T) {
+func TestV2TargetNeedsNoIdentityButKeepsThatOfAnEarlierPlan(t *testing.T) {
 	text := "certs: certs\n" + strings.Replace(etcdPlanText, "etcd, endpoints: [10.0.2.1:2379], peers: [10.0.2.1:2380]",
 		"v2, endpoints: [10.0.2.1:2379]", 1)
-	if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), "identity is required with certs") {
-		t.Errorf("got error %v, expected one that requires the identity", err)
+	if _, err := Parse([]byte(text)); err != nil {
+		t.Errorf("a plan without an identity gives %v", err)
 	}
 	directory := t.TempDir()
 	path := filepath.Join(directory, "plan.yaml")
@@ -75,5 +77,18 @@ func TestV2TargetNeedsAnIdentityWithCerts(t *testing.T) {
 	loaded, err := Load(path)
 	if expected := filepath.Join(directory, "gateway"); err != nil || loaded.Sites[0].Target.Identity != expected {
 		t.Errorf("got %+v with error %v, expected the identity %s", loaded, err, expected)
+	}
+}
+
+func TestPartialAuthorityFileIsRefused(t *testing.T) {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	whole := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})
+	files := TLSFiles{CA: filepath.Join(t.TempDir(), "ca.crt")}
+	if err := os.WriteFile(files.CA, append(whole, whole[:100]...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := files.LoadClientConfig(); err == nil || !strings.Contains(err.Error(), "only 1 are whole") {
+		t.Errorf("got error %v, expected one about the second block", err)
 	}
 }

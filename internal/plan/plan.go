@@ -61,7 +61,8 @@ type Cluster struct {
 	// TLS and PeerTLS are for dialing the Endpoints and the Peers of an etcd cluster.
 	TLS     TLSFiles `yaml:"tls,omitempty" json:"tls,omitzero"`
 	PeerTLS TLSFiles `yaml:"peer_tls,omitempty" json:"peer_tls,omitzero"`
-	// Identity is the directory of a gateway's identity, with which a migration from etcd dials its v2 target.
+	// Identity is a directory with which a migration from etcd dials its v2 target. A plan of v0.3.0 names a gateway's
+	// for all processes. Without it, each uses its own.
 	Identity string `yaml:"identity,omitempty" json:"identity,omitempty"`
 }
 

@@ -31,7 +31,6 @@ func (e *fieldError) Error() string { return e.path.String() + ": " + e.message 
 type validator struct {
 	first     *fieldError
 	addresses map[string]fieldPath
-	hasCerts  bool
 }
 
 // Validate returns an error that names the first missing or contradictory field.
@@ -43,7 +42,7 @@ func (p *Plan) Validate() error {
 }
 
 func (p *Plan) findInvalidField() *fieldError {
-	v := validator{addresses: map[string]fieldPath{}, hasCerts: p.Certs != ""}
+	v := validator{addresses: map[string]fieldPath{}}
 	v.require(p.Format == 0 || p.Format == FormatVersion, fieldPath{"format"},
 		"format %d is not supported; this release reads format %d", p.Format, FormatVersion)
 	v.checkAddresses(fieldPath{"orchestrators"}, p.Orchestrators)

@@ -44,10 +44,11 @@ func (m *Machine) executeOp(
 		environment.MaxScanCount = version3MaxScanCount
 	}
 	environment.ChargesAllWork = m.control.GetFeatureVersion() >= version.Version3
-	if expected := command.Request.ExpectedLease; expected != nil && m.control.GetFeatureVersion() >= version.Version3 {
+	expected, owner := command.Request.ExpectedLease, command.Request.LeaseOwner
+	if (expected != nil || owner != 0) && m.control.GetFeatureVersion() >= version.Version3 {
 		environment.HasLease = func(id kv.LeaseID) bool {
-			stored, found := m.leases.Get(id)
-			return found && (id != expected.ID || stored.GrantID == expected.GrantID)
+			stored, found := m.findLease(id, owner)
+			return found && (expected == nil || id != expected.ID || stored.GrantID == expected.GrantID)
 		}
 	}
 	if op.Txn != nil {

@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -84,7 +85,7 @@ func (m *Machine) executeWrite(command *Command, change *replication.Change, res
 			response.LeaseClock = time.Duration(m.leases.GetClock())
 		}
 	case request.Revoke != nil:
-		if stored, found := m.leases.Get(request.Revoke.ID); !found ||
+		if stored, found := m.findLease(request.Revoke.ID, request.LeaseOwner); !found ||
 			request.Revoke.ChecksGrant && request.Revoke.GrantID != stored.GrantID {
 			return kv.NewError(kv.CodeLeaseNotFound, "lease %d not found", request.Revoke.ID)
 		}
@@ -136,7 +137,23 @@ func (m *Machine) prepareLease(request *kv.Request, isUnversioned bool) (*replic
 	if request.Grant.ID != 0 && m.control.GetFeatureVersion() >= version.Version3 {
 		granted.GrantID = replication.ComputeGrantID(request.ID)
 	}
+	switch {
+	case m.control.GetFeatureVersion() < version.Version5:
+	case request.LeaseOwner != 0:
+		granted.GrantID = request.LeaseOwner.MarkGrant(granted.GrantID)
+	case request.Grant.ID == 0:
+		granted.GrantID = kv.UnownedGrantID
+	}
 	return &granted, nil
+}
+
+// findLease omits a lease that owner may not use.
+func (m *Machine) findLease(id kv.LeaseID, owner kv.LeaseOwner) (_ replication.Lease, isFound bool) {
+	stored, isFound := m.leases.Get(id)
+	if !owner.MayUse(stored.GrantID) && m.control.GetFeatureVersion() >= version.Version5 {
+		return replication.Lease{}, false
+	}
+	return stored, isFound
 }
 
 // renewLeases emits a change even if no lease exists. In sync mode its visibility
@@ -146,11 +163,19 @@ func (m *Machine) renewLeases(request *kv.RenewRequest) *kv.Response {
 		Revision: m.position.Revision, Leases: make([]kv.Lease, len(request.IDs)),
 		LeaseClock: time.Duration(m.leases.GetClock()),
 	}
-	for i, id := range request.IDs {
-		stored, _ := m.leases.Get(id)
-		response.Leases[i] = kv.Lease{ID: id, TTLSeconds: stored.TTLSeconds, GrantID: stored.GrantID}
+	renewed := request.IDs
+	if len(request.Owners) > 0 {
+		renewed = slices.Clone(renewed)
 	}
-	m.emit(&replication.Change{Renewed: request.IDs, RenewalIDs: request.RenewalIDs, SendClocks: request.SendClocks})
+	for i, id := range request.IDs {
+		owner := request.GetRenewal(i).Owner
+		stored, isFound := m.findLease(id, owner)
+		response.Leases[i] = kv.Lease{ID: id, TTLSeconds: stored.TTLSeconds, GrantID: stored.GrantID}
+		if owner != 0 && !isFound && m.leases.Contains(id) {
+			renewed[i] = 0 // No lease has this ID.
+		}
+	}
+	m.emit(&replication.Change{Renewed: renewed, RenewalIDs: request.RenewalIDs, SendClocks: request.SendClocks})
 	return response
 }
 

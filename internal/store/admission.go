@@ -33,7 +33,7 @@ func (n *Node) dispatch(
 	}
 	switch {
 	case request.Renew != nil && senderEpoch == serving.LocalOrigin:
-		return n.renew(ctx, request.Renew)
+		return n.renew(ctx, request)
 	case request.Renew != nil:
 		return n.write(ctx, request, senderEpoch)
 	}

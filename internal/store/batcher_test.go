@@ -21,7 +21,7 @@ func TestRenewalWaitsForNoAbandonedOrLargerRound(t *testing.T) {
 		results := make(chan error, 3)
 		startRenewal := func(ctx context.Context, leaseCount int) {
 			go func() {
-				_, err := n.renew(ctx, &kv.RenewRequest{IDs: make([]kv.LeaseID, leaseCount)})
+				_, err := n.renew(ctx, &kv.Request{Renew: &kv.RenewRequest{IDs: make([]kv.LeaseID, leaseCount)}})
 				results <- err
 			}()
 			synctest.Wait()

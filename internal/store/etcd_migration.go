@@ -28,14 +28,17 @@ func (v *view) readEtcdEpoch() (value []byte, isFound bool, _ error) {
 	return response.Result.Range.KVs[0].Value, true, nil
 }
 
-// recordEtcdMigration sets v.requiresEtcdGateways before v is published. previous may be nil.
+// recordEtcdMigration completes v before it is published. previous may be nil.
 func (v *view) recordEtcdMigration(previous *view) {
-	value, _, err := v.readEtcdEpoch()
-	v.requiresEtcdGateways = replication.RequiresEtcdGateways(value)
+	value, isFound, err := v.readEtcdEpoch()
+	v.hasEtcdEpoch, v.requiresEtcdGateways = isFound, replication.RequiresEtcdGateways(value)
 	if err != nil && previous != nil {
-		v.requiresEtcdGateways = previous.requiresEtcdGateways
+		v.hasEtcdEpoch, v.requiresEtcdGateways = previous.hasEtcdEpoch, previous.requiresEtcdGateways
 	}
 }
+
+// IsEtcdTarget implements muxserver.EtcdTarget.
+func (n *Node) IsEtcdTarget() bool { return n.current.Load().hasEtcdEpoch }
 
 // checkEtcdMigration refuses a client's call that bypasses the gateways of a migration from etcd.
 func (v *view) checkEtcdMigration(ctx context.Context) error {

@@ -26,13 +26,15 @@ const (
 	maxTickRoundTrip = 400 * time.Millisecond
 )
 
-func (n *Node) renew(ctx context.Context, request *kv.RenewRequest) (*kv.Response, error) {
-	return n.renewLeases(ctx, appendRenewals(make([]kv.LeaseRenewal, 0, len(request.IDs)), request))
+func (n *Node) renew(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	return n.renewLeases(ctx, appendRenewals(make([]kv.LeaseRenewal, 0, len(request.Renew.IDs)), request))
 }
 
-func appendRenewals(renewals []kv.LeaseRenewal, request *kv.RenewRequest) []kv.LeaseRenewal {
-	for index := range request.IDs {
-		renewals = append(renewals, request.GetRenewal(index))
+func appendRenewals(renewals []kv.LeaseRenewal, request *kv.Request) []kv.LeaseRenewal {
+	for index := range request.Renew.IDs {
+		renewal := request.Renew.GetRenewal(index)
+		renewal.Owner = request.LeaseOwner
+		renewals = append(renewals, renewal)
 	}
 	return renewals
 }
@@ -72,6 +74,12 @@ func (n *Node) renewBatch(ctx context.Context, renewals []kv.LeaseRenewal) (*kv.
 	}
 	for i, renewal := range renewals {
 		merged.IDs[i], merged.RenewalIDs[i], merged.SendClocks[i] = renewal.Lease, renewal.ID, renewal.SendClock
+		if renewal.Owner != 0 {
+			if merged.Owners == nil {
+				merged.Owners = make([]kv.LeaseOwner, count)
+			}
+			merged.Owners[i] = renewal.Owner
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, renewalTimeout)
 	defer cancel()

@@ -116,8 +116,8 @@ type view struct {
 	// isRecovering means that the view may hold revisions that a restart command will call uncertain. Nothing in it may
 	// leave the node.
 	isRecovering bool
-	// requiresEtcdGateways is replication.RequiresEtcdGateways for the view's keys.
-	requiresEtcdGateways bool
+	// hasEtcdEpoch is true if the view has replication.EtcdEpochKey, and requiresEtcdGateways depends on its value.
+	hasEtcdEpoch, requiresEtcdGateways bool
 }
 
 var (

@@ -39,7 +39,7 @@ func (n *Node) DoBatch(ctx context.Context, requests []*kv.Request, responses []
 func (n *Node) renewTogether(ctx context.Context, requests []*kv.Request, responses []*kv.Response) {
 	var renewals []kv.LeaseRenewal
 	for _, request := range requests {
-		renewals = appendRenewals(renewals, request.Renew)
+		renewals = appendRenewals(renewals, request)
 	}
 	merged, err := n.renewLeases(ctx, renewals)
 	if err != nil {

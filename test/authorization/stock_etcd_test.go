@@ -3,10 +3,18 @@
 package authorization
 
 import (
+	"path/filepath"
 	"testing"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/internal/wire"
+	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestLimitsHoldInFrontOfStockEtcd(t *testing.T) {
@@ -23,7 +31,48 @@ func TestLimitsHoldInFrontOfStockEtcd(t *testing.T) {
 			s.checkEtcdPath(t, address)
 			s.runStep(t, core.ActionRun)
 			s.checkEtcdPath(t, address)
+			if isTargetV2 {
+				s.checkV2Target(t)
+			}
 			s.checkNarrowing(t, address)
 		})
+	}
+}
+
+// checkV2Target opens a migration's session with each identity that is no gateway's or bridge's.
+func (s *site) checkV2Target(t *testing.T) {
+	target := s.Plan.Sites[0].Target
+	for _, identity := range []security.Identity{
+		certs.Orchestrator, certs.DefaultOperator, {Role: security.RoleMonitor, Name: "default"},
+		certs.GetDefaultClient("site-1"),
+	} {
+		credentials, err := certs.Load(filepath.Join(s.directory, testbed.CertsDirectory), identity)
+		testsupport.RequireNoError(t, err)
+		session, err := wire.DialSession(newContext(t), codec.V2, target.Endpoints[0], kv.Hello{Unmanaged: true},
+			credentials.WrapDialer(network.DialTCP, certs.GetNode("site-1", target)))
+		testsupport.RequireNoError(t, err)
+		defer session.Close()
+		_, err = session.Do(newContext(t), &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte(secretKey)}}})
+		if err == nil {
+			t.Errorf("%s may write %s", identity, secretKey)
+		}
+		read := &kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey(secretKey)}}}
+		if response, err := session.Do(newContext(t), read); err == nil &&
+			string(response.Result.Range.KVs[0].Value) == secretValue {
+			t.Errorf("%s may read %s", identity, secretKey)
+		}
+		if identity.Role == security.RoleClient {
+			continue
+		}
+		watch := kv.WatchRequest{ID: 1, Keys: kv.SingleKey(secretKey), StartRevision: 1}
+		testsupport.RequireNoError(t, session.Send(&kv.SessionMessage{Attach: []kv.WatchRequest{watch}}))
+		update := &kv.Update{}
+		for len(update.Watches) == 0 {
+			update, err = session.Receive(newContext(t))
+			testsupport.RequireNoError(t, err)
+		}
+		if value := update.Watches[0].Events[0].KV.Value; len(value) > 0 {
+			t.Errorf("the watch of %s has the value %q", identity, value)
+		}
 	}
 }

@@ -17,7 +17,6 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
-	"github.com/zorvanne/cutover/internal/network"
 )
 
 const (
@@ -54,8 +53,6 @@ type Client struct {
 	// v2Nodes holds the node behind each member's address. It is nil for etcd.
 	v2Nodes   map[string]*v2Node
 	v2Writers writerPool
-	// dialAsOperator reaches the nodes for Freeze, which the plan's identity may not call.
-	dialAsOperator network.DialFunc
 }
 
 // NewClient returns a client of the members at addresses, which are host:port pairs. It probes them until Close.

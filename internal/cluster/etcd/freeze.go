@@ -10,11 +10,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/credentials"
 
-	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -36,8 +34,7 @@ func (c *Client) Freeze(ctx context.Context, standby protocol.State) error {
 				return fmt.Errorf("%w: cluster %s is at feature version %d, expected %d; upgrade all its nodes",
 					protocol.ErrRefused, own.Cluster, used, version.Version5)
 			}
-			endpoint := wire.NewEndpointClient(codec.V2, selected.address, c.dialAsOperator)
-			defer endpoint.Close()
+			endpoint := c.v2Nodes[selected.address].endpoint
 			_, err = endpoint.Execute(ctx, &replication.Command{Freeze: kv.KeyspaceID(standby.ClusterID)})
 			return err
 		}

@@ -9,10 +9,10 @@ import (
 	"github.com/zeebo/xxh3"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/network/access"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -21,6 +21,8 @@ const (
 	scanPageBytes   = 4 << 20
 	minScanKeyCount = 16
 	maxScanKeyCount = 16384
+	// scanPairOverheadBytes covers the numeric fields of a key.
+	scanPairOverheadBytes = 24
 )
 
 // Scan hashes the keys and anchors of one member of side, which it reads without its leader. It waits for the revision.
@@ -42,12 +44,16 @@ func (a *Adapter) Scan(ctx context.Context, side protocol.Side, memberIndex int,
 		if err != nil {
 			return nil, fmt.Errorf("read from key %.80q: %w", page.Key, err)
 		}
+		pageBytes := int64(0)
 		for _, pair := range response.Kvs {
+			// A v2 node shows the orchestrator only this digest of a client's value.
+			digest := access.DigestValue(pair.Value)
+			pageBytes += int64(len(pair.Key) + access.GetDigestedSize(digest) + scanPairOverheadBytes)
 			if !protocol.IsMirrored(pair.Key) {
 				continue
 			}
 			fields := fmt.Appendf(nil, "%d %d %d %d %d ", pair.CreateRevision, pair.ModRevision, pair.Version,
-				pair.Lease, xxh3.Hash(pair.Value))
+				pair.Lease, xxh3.Hash(digest))
 			hash := xxh3.Hash(append(fields, pair.Key...))
 			bucket := uint32(xxh3.Hash(pair.Key) % replication.ScanBucketCount)
 			result.BucketHashes[bucket] += hash
@@ -62,7 +68,6 @@ func (a *Adapter) Scan(ctx context.Context, side protocol.Side, memberIndex int,
 			return result, nil
 		}
 		page.Key = append(slices.Clip(response.Kvs[len(response.Kvs)-1].Key), 0)
-		page.Limit = min(max(page.Limit*scanPageBytes/int64(proto.Size(response)), minScanKeyCount), 4*page.Limit,
-			maxScanKeyCount)
+		page.Limit = min(max(page.Limit*scanPageBytes/pageBytes, minScanKeyCount), 4*page.Limit, maxScanKeyCount)
 	}
 }

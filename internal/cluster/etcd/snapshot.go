@@ -10,7 +10,6 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/snapshot"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
-	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -136,14 +135,12 @@ func (d *Director) checkErasable(ctx context.Context, standby protocol.State, sc
 	return nil
 }
 
-// SnapshotOptions holds the operator's statements and access.
+// SnapshotOptions holds the operator's statements.
 type SnapshotOptions struct {
 	// Destroyed, unless it is empty, names the standby, whose data is lost.
 	Destroyed kv.ClusterName
 	// AcceptsOlderStandby skips the comparison of the clusters' versions.
 	AcceptsOlderStandby bool
-	// Credentials are the operator's, for the nodes of a v2 target. They are nil for plaintext.
-	Credentials *security.Credentials
 }
 
 // getEtcdVersion returns the minor version of side, or "" if that is v2 or has not answered.
@@ -173,8 +170,6 @@ func (c *Connections) checkStandbyVersion(ctx context.Context) error {
 // SaveSnapshot is Director.PublishSnapshot with a new file at path, which it removes after an error.
 func (c *Connections) SaveSnapshot(ctx context.Context, path string, options SnapshotOptions) (SavedSnapshot, error) {
 	destroyed := options.Destroyed
-	c.Clients[protocol.Target].dialAsOperator = options.Credentials.WrapDialer(c.dial,
-		security.Identity{Role: security.RoleNode, Site: c.siteName, Name: string(c.planned[protocol.Target].Name)})
 	isDestroyed := [2]bool{c.planned[0].Name == destroyed, c.planned[1].Name == destroyed}
 	if destroyed != "" && isDestroyed == [2]bool{} {
 		return SavedSnapshot{}, fmt.Errorf("--destroyed is %q, expected cluster %s or %s", destroyed, c.planned[0].Name,

@@ -46,7 +46,7 @@ type v2Node struct {
 	status atomic.Pointer[replication.Status]
 }
 
-// newV2Client returns a Client of the v2 cluster planned. dial must add no TLS.
+// newV2Client returns a Client of the v2 cluster planned. dial must add TLS only if planned has no Identity.
 func newV2Client(siteName string, planned plan.Cluster, dial network.DialFunc) (*Client, error) {
 	credentials, err := security.Load(planned.Identity, security.Identity{Role: security.RoleGateway, Site: siteName},
 		security.Identity{Role: security.RoleBridge, Site: siteName})

@@ -132,14 +132,11 @@ func (l *layout) addEtcdCluster(siteName string, siteIndex int, role Role, confi
 }
 
 // addV2Target adds the v2 target of an etcd source.
-func (l *layout) addV2Target(siteName string, siteIndex int, config Config) plan.Cluster {
+func (l *layout) addV2Target(siteName string, siteIndex int) plan.Cluster {
 	firstIndex := len(l.specs)
 	cluster := l.addCluster(siteName, siteIndex, RoleTarget, codec.V2, membersPerEtcdCluster)
 	for index := firstIndex; index < len(l.specs); index++ {
 		l.specs[index].AwaitsImport = true
-	}
-	if config.TLS {
-		cluster.Identity = certs.GetDirectory(CertsDirectory, certs.GetGateway(siteName, getGatewayName(0)))
 	}
 	return cluster
 }

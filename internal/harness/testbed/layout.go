@@ -144,7 +144,7 @@ func (l *layout) addSite(siteIndex int, config Config) {
 		case config.Etcd == nil:
 			return l.addCluster(site.Name, siteIndex, role, version, nodeCount)
 		case role == RoleTarget && config.Etcd.IsTargetV2:
-			return l.addV2Target(site.Name, siteIndex, config)
+			return l.addV2Target(site.Name, siteIndex)
 		}
 		return l.addEtcdCluster(site.Name, siteIndex, role, config)
 	}

@@ -30,11 +30,17 @@ func (p *Policy) Do(ctx context.Context, request *kv.Request,
 		attempt < maxGrantAttempts; attempt++ {
 		response, err = do(ctx, p.isolateRequest(request, attempt))
 	}
+	if err == nil && p.migration != nil {
+		return p.migration.digestValues(response), nil
+	}
 	if err != nil || request.InspectLease == nil {
 		return response, err
 	}
 	// A client without limits may have attached any key to the lease.
 	for _, lease := range response.Leases {
+		if !p.canReadAll && !p.leaseOwner.MayUse(lease.GrantID) {
+			return nil, p.recordDenial(p.newLeaseDenial("inspect", lease.ID))
+		}
 		for _, key := range lease.Keys {
 			if p.checkRead(kv.KeyRange{Key: key}) != nil {
 				return nil, p.recordDenial(p.newDenial("read one of the keys of the lease"))
@@ -44,22 +50,30 @@ func (p *Policy) Do(ctx context.Context, request *kv.Request,
 	return response, nil
 }
 
+// AdmitToBatch reports whether request, which is batchable, may bypass Do. It then completes request as Do would.
+func (p *Policy) AdmitToBatch(request *kv.Request) bool {
+	if p == nil {
+		return true
+	}
+	request.LeaseOwner = p.leaseOwner
+	return p.migration == nil && p.Check(request) == nil
+}
+
 // AdmitRead is Do for a watch or a snapshot of keys: it returns and records the denial, if any.
 func (p *Policy) AdmitRead(keys kv.KeyRange) error {
-	if p == nil {
+	// A migration's policy belongs to a session, whose updates pass through HideValues.
+	if p == nil || p.migration != nil {
 		return nil
 	}
 	return p.recordDenial(p.Check(&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: keys}}}))
 }
 
-// isolateRequest gives a grant an ID that the client owns. It also replaces the writer by a one-way function of it, so
-// that the client can neither get nor discard the recorded replies of another. Each attempt has its own writer, and so
-// its own reply.
+// isolateRequest names the client as the owner of its leases, and gives a grant an ID with its tag. It also replaces the
+// writer by a one-way function of it, so that the client can neither get nor discard the recorded replies of another.
+// Each attempt has its own writer, and so its own reply.
 func (p *Policy) isolateRequest(request *kv.Request, attempt byte) *kv.Request {
-	if request.Grant == nil && request.ID.Writer == 0 {
-		return request
-	}
 	isolated := *request
+	isolated.LeaseOwner = p.leaseOwner
 	if request.ID.Writer != 0 {
 		input := binary.LittleEndian.AppendUint64(make([]byte, 0, 128), uint64(request.ID.Writer))
 		digest := sha256.Sum256(append(append(input, attempt), p.identity...))

@@ -27,9 +27,12 @@ func ComputeLeaseTag(identity string) LeaseTag {
 type Policy struct {
 	identity   string
 	leaseTag   LeaseTag
+	leaseOwner kv.LeaseOwner
 	canReadAll bool
 	// Each range is that of a prefix. readable includes writable.
 	readable, writable []kv.KeyRange
+	// migration, unless nil, replaces all rights above.
+	migration *migrationRights
 }
 
 // NewPolicy returns nil if limits is empty. identity excludes limits, so that a client keeps its leases when they
@@ -40,6 +43,9 @@ func NewPolicy(identity string, limits Limits) *Policy {
 	}
 	decoded, _ := limits.Decode() // Invalid limits permit nothing.
 	p := &Policy{identity: identity, leaseTag: ComputeLeaseTag(identity), canReadAll: decoded.CanReadAll}
+	digest := sha256.Sum256([]byte(identity))
+	// The tag uses the first 8 bytes.
+	p.leaseOwner = kv.NewLeaseOwner(binary.BigEndian.Uint64(digest[8:]))
 	for _, prefix := range slices.Concat(decoded.WritePrefixes, decoded.ReadPrefixes) {
 		p.readable = append(p.readable, kv.Prefix(prefix))
 	}
@@ -58,6 +64,8 @@ func (p *Policy) Check(request *kv.Request) error {
 		return nil
 	}
 	switch {
+	case p.migration != nil:
+		return p.checkMigrationRequest(request)
 	case request.Compact != nil:
 		return p.newDenial("compact")
 	case request.Grant != nil && len(p.writable) == 0:
@@ -120,7 +128,8 @@ func (p *Policy) checkWrite(keys kv.KeyRange) error {
 	return p.newDenial("write " + describeKeys(keys))
 }
 
-// ownsLease is false for a client that has lost its last writable prefix.
+// ownsLease is false for a client that has lost its last writable prefix. It is true for one in 2^23 leases of others,
+// which the store then hides by kv.Request.LeaseOwner.
 func (p *Policy) ownsLease(id kv.LeaseID) bool {
 	return LeaseTag(id>>leaseSerialBits) == p.leaseTag && len(p.writable) > 0
 }

@@ -47,10 +47,15 @@ func (i Identity) OmitLimits() Identity {
 	return i
 }
 
+// IsSupervisor reports whether the role of i directs or observes sites, and so may not read or write clients' keys.
+func (i Identity) IsSupervisor() bool {
+	return i.Role == RoleOrchestrator || i.Role == RoleOperator || i.Role == RoleMonitor
+}
+
 // NewPolicy returns the policy that enforces i.Limits, or nil if i may use every key.
 func (i Identity) NewPolicy() *access.Policy {
 	switch {
-	case i.Role == RoleOrchestrator || i.Role == RoleOperator || i.Role == RoleMonitor:
+	case i.IsSupervisor():
 		return access.NewEmptyPolicy(i.String())
 	case i.Limits == "":
 		return nil

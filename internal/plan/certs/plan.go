@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan"
@@ -119,10 +120,13 @@ func NewDialer(credentials *security.Credentials, dial network.DialFunc, migrati
 	addServers(migration.Orchestrators, Orchestrator)
 	for _, site := range migration.Sites {
 		if site.IsEtcd() {
-			// The caller adds the plan's tls, or the identity of a v2 target.
+			// The caller adds the plan's tls.
 			for _, address := range slices.Concat(site.Source.Endpoints, site.Source.Peers, site.Target.Endpoints,
 				site.Target.Peers, site.ListGateways()) {
 				dialers[address] = dial
+			}
+			if site.Target.Version == codec.V2 && site.Target.Identity == "" {
+				addServers(site.Target.Endpoints, GetNode(site.Name, site.Target))
 			}
 			continue
 		}

@@ -72,8 +72,8 @@ func (t *batchTable) addCall(call *serverCall) bool {
 	if request == nil || !request.IsBatchable() || (request.Renew != nil) != (key.method == mux.MethodRenew) {
 		return false
 	}
-	// A batch bypasses doRequest, which reports a denial, and changes no batchable request.
-	if call.channel.policy.Check(request) != nil {
+	// A batch bypasses doRequest, which reports a denial.
+	if !call.channel.policy.AdmitToBatch(request) {
 		return false
 	}
 	if request.Renew == nil {

@@ -69,6 +69,9 @@ func (h *channel) openSession(hello kv.Hello, evict func()) error {
 		return err
 	}
 	h.isEtcdMigration = server.format == codec.V2 && replication.IsEtcdMigrationSession(&hello)
+	if h.peer.isMigrationObserver {
+		h.policy = h.peer.newMigrationPolicy()
+	}
 	backend, err := server.backend.Service.Open(hello)
 	if err != nil {
 		return kv.ConvertError(err)

@@ -242,6 +242,9 @@ func (c *connection) openReplication() error {
 }
 
 func (c *connection) openSingleSession(hello kv.Hello) error {
+	if err := c.server.admitMigrationObserver(&c.root.peer, &hello); err != nil {
+		return err
+	}
 	peer := c.root.peer
 	if err := c.server.AdmitClient(peer); err != nil {
 		return err

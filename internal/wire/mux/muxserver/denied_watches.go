@@ -55,11 +55,12 @@ func (g *watchGuard) sendMessage(backend kv.Session, message *kv.SessionMessage)
 	return backend.Send(&kv.SessionMessage{RequestProgress: true})
 }
 
-// addEndedWatches moves the denials to update.
-func (g *watchGuard) addEndedWatches(update *kv.Update) {
+// restrictUpdate moves the denials to update, and removes the values that the policy hides.
+func (g *watchGuard) restrictUpdate(update *kv.Update) {
 	if g == nil {
 		return
 	}
+	g.policy.HideValues(update)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	update.Ended = slices.Clip(update.Ended)

@@ -136,7 +136,7 @@ func (s *session) sendUpdates(resume func()) (isParked bool) {
 		if update == nil {
 			return true
 		}
-		s.guard.addEndedWatches(update)
+		s.guard.restrictUpdate(update)
 		wasProbed := s.isProbed.Swap(false)
 		switch {
 		case !update.IsPeriodic || wasProbed:
