@@ -1,0 +1,18 @@
+# A pause of the standby's etcd leader gave a lock a second holder
+
+**Found by** a model tester, with `anchor/paused-standby-revokes-live-leases`. It was known issue E8, which named only the seed that it costs.
+
+**Symptom.** The standby's leader was paused for 6 s, beside 48 renewed leases of 5 s. A `rollback all` or `promote` followed and returned 0.
+The new primary ended live leases, and a second holder took a lock whose renewal was confirmed for up to 4.8 s more.
+
+**Cause.** The resumed leader queues a revocation for each lease that has expired in its memory. Either they waited in that queue during the handover,
+or they were applied as stray revisions, and a forced rollback kept them.
+
+**Fix.** No cluster becomes the primary before each of its members has been idle in the current term. A takeover also waits out the TTL of each lease that a stray
+revision has ended. `rollback all` no longer forces such a takeover while the target works. [The decision](../etcd-standby-revocations.md) has the options and the costs.
+
+**What remains** is a pause of the primary's own leader, as without a migration. `TestResumedLeaderRevokesRenewedLeasesOnPlainEtcd` shows it. The audit
+used to excuse the pause of any member of either cluster, and now excuses only that.
+
+**Tests.** `TestHandoverWaitsOnlyForAMemberThatMayHaveLed` and `TestTakeoverOutlastsALeaseThatTheSourceHasRevoked` in `test/etcdmirror` (`external`),
+`TestRollbackIsNotForcedOntoASourceWithAnObstacle`, and the simulation's paused leaders with their mutations.
