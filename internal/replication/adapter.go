@@ -58,6 +58,8 @@ type AdapterStatus struct {
 	LacksUsableID bool `field:"9" json:"lacks_usable_id,omitempty"`
 	// GatewayProblem says why the gateways could not serve from this cluster, or is empty.
 	GatewayProblem string `field:"4" json:"gateway_problem,omitempty"`
+	// Obstacle says what would delay this cluster, as a standby, from becoming the primary, or is empty.
+	Obstacle string `field:"10" json:"obstacle,omitempty"`
 }
 
 // Finding is the result of one check of an inspection.

@@ -175,6 +175,7 @@ func (s *simulation) executeTxn(side protocol.Side, request *pb.TxnRequest) (*pb
 	}
 	if after.IsPrimary() && !before.IsPrimary() {
 		s.checkLeaseTTLs(side)
+		s.checkTakeover(side)
 	}
 	if before.Epoch.RequiresAnchors() && !after.Epoch.RequiresAnchors() {
 		for _, deliver := range s.heldProposals {
@@ -183,7 +184,7 @@ func (s *simulation) executeTxn(side protocol.Side, request *pb.TxnRequest) (*pb
 		s.heldProposals = nil
 	}
 	switch {
-	case after.Cursor == before.Cursor || after.Cursor.Revision == 0:
+	case after.Cursor == before.Cursor || after.Cursor.Revision <= 0:
 	case before.Cursor.Revision != 0 && before.Cursor.Revision != before.CursorModRevision:
 		s.reportViolation("a stray revision did not stop the mirror: the %s replayed a second revision after it", side)
 	case after.Cursor.Revision != revision:
@@ -212,7 +213,8 @@ func (s *simulation) checkObservations(final *model) {
 	for revision, entry := range final.history {
 		for _, event := range entry.events {
 			value := string(event.Kv.Value)
-			if event.Type != mvccpb.PUT || protocol.IsReserved(event.Kv.Key) {
+			if event.Type != mvccpb.PUT || protocol.IsReserved(event.Kv.Key) ||
+				written[value] != 0 && final.isRevert(int64(revision)) {
 				continue
 			}
 			if written[value] != 0 {

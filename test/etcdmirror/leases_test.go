@@ -119,6 +119,57 @@ func TestRenewalsOfAnEndedLeaseDoNotKeepItsID(t *testing.T) {
 	})
 }
 
+func TestLaggingMirrorSurvivesAReusedLeaseID(t *testing.T) {
+	s, stopBridge := startMirroredSite(t, 1)
+	lease, target := s.grantLease(protocol.Lease{ID: 1, TTL: 10}), s.clusters[protocol.Target]
+	testsupport.RequireNoError(t, s.gateway.Revoke(t.Context(), lease.ID))
+	s.waitForMirror()
+	stopBridge()
+	time.Sleep(3 * time.Second)
+	s.grantLease(lease)
+	// This bridge has no task that renews anchored leases, which would be up to 250 ms late.
+	connections := s.connect()
+	transport, err := connections.NewTransport(protocol.Target)
+	testsupport.RequireNoError(t, err)
+	bridge := &etcd.Bridge{Site: connections.Site, Transports: [2]etcd.Transport{nil, transport},
+		ReportError: func(protocol.Side, error) {}}
+	start := time.Now()
+	s.startTasks(1, func(ctx context.Context, _ int) { bridge.Mirror(ctx, protocol.Target) })
+	s.waitForMirror()
+	if ttl := target.inspectLease(lease.ID).TTL; ttl < lease.TTL-1-int64(time.Since(start).Seconds()) {
+		t.Errorf("the anchor has joined a lease with %d s left, expected about %d s", ttl, lease.TTL)
+	}
+}
+
+func TestDirectLeaseIsMirrored(t *testing.T) {
+	for name, binary := range map[string]string{"etcd": *targetBinary, "v2": v2Binary} {
+		t.Run(name, func(t *testing.T) {
+			s := startSource(newRealCluster(t, *sourceBinary, 1), newRealCluster(t, binary, 1))
+			s.seedV2Target(t)
+			direct := s.clusters[protocol.Source].direct
+			var leaseIDs []clientv3.LeaseID
+			for _, key := range []string{"ended", "live"} {
+				lease, err := direct.Grant(t.Context(), 600)
+				testsupport.RequireNoError(t, err)
+				for range 2 {
+					_, err = direct.Put(t.Context(), key, "value", clientv3.WithLease(lease.ID))
+					testsupport.RequireNoError(t, err)
+				}
+				leaseIDs = append(leaseIDs, lease.ID)
+			}
+			_, err := direct.Revoke(t.Context(), leaseIDs[0])
+			testsupport.RequireNoError(t, err)
+			s.startBridge()
+			s.waitForMirror()
+			s.handOver()
+			ttls, err := s.gateway.Renew(t.Context(), []int64{int64(leaseIDs[0]), int64(leaseIDs[1])})
+			if err != nil || ttls[0] != 0 || ttls[1] != 600 {
+				t.Errorf("the renewals on the target returned %v and error %v, expected 0 and 600", ttls, err)
+			}
+		})
+	}
+}
+
 // hookedCluster calls afterRevoke once, between a revocation and its answer.
 type hookedCluster struct {
 	etcd.Cluster

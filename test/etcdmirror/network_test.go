@@ -161,10 +161,18 @@ func (c connection) ListLeaseIDs(ctx context.Context) ([]int64, error) {
 }
 
 func (c connection) InspectLease(ctx context.Context, leaseID int64, _ bool) (*pb.LeaseTimeToLiveResponse, error) {
-	return call(ctx, c, nil, func(cluster *model) (*pb.LeaseTimeToLiveResponse, error) {
-		lease := cluster.leases[leaseID]
-		return &pb.LeaseTimeToLiveResponse{GrantedTTL: lease.ttl, TTL: int64((lease.deadline - c.now) / time.Second),
-			Keys: cluster.listLeaseKeys(leaseID)}, nil
+	leases, err := c.InspectLeases(ctx, []int64{leaseID})
+	return append(leases, nil)[0], err
+}
+
+func (c connection) InspectLeases(ctx context.Context, leaseIDs []int64) ([]*pb.LeaseTimeToLiveResponse, error) {
+	return call(ctx, c, nil, func(cluster *model) (responses []*pb.LeaseTimeToLiveResponse, _ error) {
+		for _, leaseID := range leaseIDs {
+			lease := cluster.leases[leaseID]
+			responses = append(responses, &pb.LeaseTimeToLiveResponse{GrantedTTL: lease.ttl,
+				TTL: int64((lease.deadline - c.now) / time.Second), Keys: cluster.listLeaseKeys(leaseID)})
+		}
+		return responses, nil
 	})
 }
 

@@ -282,10 +282,16 @@ func (s *simulation) injectFault() {
 		s.cutProcesses(s.bridges, side, end)
 	case 10:
 		s.startElection(side, time.Second)
+		if s.drawChance(0.5) {
+			s.pauseStandbyLeader(end - s.now)
+		}
 	case 11:
 		s.injectStrayWrite(side)
 	case 12:
-		_ = cluster.compactHistory(cluster.getRevision()) // etcd's automatic compaction ignores the mirror.
+		// etcd's automatic compaction ignores the mirror. A takeover cannot find the revocations that it has removed.
+		if !cluster.formerLeader.hasRevoked && cluster.compactHistory(cluster.getRevision()) == nil {
+			cluster.automaticCompaction = cluster.compaction
+		}
 	case 13, 14:
 		s.abandonCluster(side, true)
 	case 15:

@@ -87,6 +87,7 @@ func (s *simulation) startLeader(ctx context.Context, p *process) {
 	}
 	for _, side := range sides {
 		s.startTask(func() { l.monitor.Poll(termContext, side, tickInterval) })
+		s.startTask(func() { l.director.CheckMembers(termContext, side) })
 	}
 	s.startTask(func() { l.monitor.ScanStrays(termContext) })
 	s.startTask(func() {
@@ -112,6 +113,7 @@ func (l *leader) getObservation() (observation core.Observation) {
 			}
 		}
 		status, cluster := l.monitor.DescribeCluster(side), l.clusters[side]
+		status.Adapter.Obstacle = l.director.GetObstacle(side)
 		etcd.AddGatewayReports(&status, side, gateways)
 		view := core.NodeView{Status: &status, Age: l.now - l.contactTimes[side]}
 		status.Node = "member"

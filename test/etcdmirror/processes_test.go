@@ -105,17 +105,19 @@ func (c *realCluster) newClient() *etcd.Client {
 	return client
 }
 
-func (c *realCluster) killLeader() {
+func (c *realCluster) findLeader() int {
 	for index, address := range c.addresses {
 		status, err := c.direct.Status(c.tb.Context(), address)
 		testsupport.RequireNoError(c.tb, err)
 		if status.Leader == status.Header.MemberId {
-			c.children[index].Kill()
-			return
+			return index
 		}
 	}
 	c.tb.Fatal("the cluster has no leader")
+	return 0
 }
+
+func (c *realCluster) killLeader() { c.children[c.findLeader()].Kill() }
 
 // restoreSnapshots starts the members from the snapshots at paths, which it takes in turn.
 func (c *realCluster) restoreSnapshots(paths ...string) {

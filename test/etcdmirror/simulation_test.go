@@ -56,6 +56,9 @@ type simulatedCluster struct {
 	strays []strayWrite
 	// discardedRevision is the last that the operator has given up.
 	discardedRevision int64
+	formerLeader      formerLeader
+	// automaticCompaction is the revision of the last one that etcd has made by itself.
+	automaticCompaction int64
 }
 
 type simulation struct {

@@ -126,6 +126,7 @@ func (a *Adapter) Run(ctx context.Context) {
 	for _, side := range sides {
 		group.Go(func() { a.monitor.Poll(ctx, side, a.PollInterval) })
 		group.Go(func() { a.pollCounts(ctx, side) })
+		group.Go(func() { a.director.CheckMembers(ctx, side) })
 		for _, polled := range connections.Clients[side].members {
 			group.Go(func() { a.pollMember(ctx, side, polled) })
 			group.Go(func() { a.pollMetrics(ctx, side, polled.address) })

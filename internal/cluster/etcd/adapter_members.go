@@ -125,6 +125,7 @@ func (a *Adapter) GetView(side protocol.Side) (view cluster.View) {
 	var shared replication.Status
 	if a.monitor != nil {
 		shared = a.monitor.DescribeCluster(side)
+		shared.Adapter.Obstacle = a.director.GetObstacle(side)
 		a.addGatewayReports(&shared, side)
 	}
 	shared.KeyCount, shared.LeaseCount = a.counts[side].keyCount, a.counts[side].leaseCount

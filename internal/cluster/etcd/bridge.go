@@ -140,7 +140,7 @@ func (b *Bridge) sendReplays(ctx context.Context, standby protocol.Side, mirror 
 	primary := b.Clusters[standby.GetOther()]
 	reader := primary.OpenReader(ctx, mirror.GetPosition())
 	defer reader.Close()
-	countKeys := newKeyCounter(ctx, primary)
+	countKeys, leases := newKeyCounter(ctx, primary), &leasePreparer{Site: b.Site, standby: standby}
 	var unadded []protocol.Revision
 	for {
 		to, err := b.ReadState(ctx, standby, 0)
@@ -159,7 +159,9 @@ func (b *Bridge) sendReplays(ctx context.Context, standby protocol.Side, mirror 
 			timeout = idleInterval
 		}
 		if len(unadded) == 0 {
-			unadded, err = reader.Read(ctx, timeout)
+			if unadded, err = reader.Read(ctx, timeout); err == nil {
+				err = leases.prepareLeases(ctx, unadded)
+			}
 		} else if !mirror.HasRoom() {
 			err = b.Clock.Sleep(ctx, pollInterval)
 		}

@@ -72,15 +72,9 @@ func (s Site) endUnanchoredLeases(ctx context.Context, epoch protocol.Epoch) err
 	if err != nil {
 		return err
 	}
-	var longLeaseIDs []int64
-	for _, leaseID := range leaseIDs {
-		isLong, err := s.waitForLeaseEnd(ctx, epoch.Primary, leaseID)
-		if err != nil {
-			return fmt.Errorf("end lease %x, which has no anchor: %w", leaseID, err)
-		}
-		if isLong {
-			longLeaseIDs = append(longLeaseIDs, leaseID)
-		}
+	longLeaseIDs, err := s.waitForShortLeases(ctx, epoch.Primary, leaseIDs)
+	if err != nil {
+		return fmt.Errorf("end the leases without an anchor: %w", err)
 	}
 	for chunk := range slices.Chunk(longLeaseIDs, protocol.MaxAnchorCount) {
 		if err := s.executeInEpoch(ctx, epoch, protocol.NewTombstoneRequest(epoch, chunk)); err != nil {
@@ -108,21 +102,34 @@ func (s Site) listEndedLeases(ctx context.Context, side protocol.Side) (endedIDs
 	return endedIDs, err
 }
 
-// waitForLeaseEnd returns once the lease has ended or has a key, or at once if its TTL is too long to wait for.
-func (s Site) waitForLeaseEnd(ctx context.Context, side protocol.Side, leaseID int64) (isLong bool, err error) {
-	for {
-		// The key is the anchor of a grant that was in progress, or belongs to a client that bypasses the gateways.
-		lease, err := s.Clusters[side].InspectLease(ctx, leaseID, true)
-		if err != nil || lease.GrantedTTL == 0 || len(lease.Keys) > 0 {
-			return false, err
-		}
-		if lease.GrantedTTL > maxAwaitedSeconds {
-			return true, nil
-		}
-		if err := s.Clock.Sleep(ctx, idleInterval); err != nil {
-			return false, err
+// waitForShortLeases returns once each of leaseIDs has ended or has a key, except those that it returns, whose TTL is too
+// long to wait for.
+func (s Site) waitForShortLeases(ctx context.Context, side protocol.Side, leaseIDs []int64) (longIDs []int64, _ error) {
+	for pendingIDs := range slices.Chunk(leaseIDs, protocol.MaxAnchorCount) {
+		for len(pendingIDs) > 0 {
+			leases, err := s.Clusters[side].InspectLeases(ctx, pendingIDs)
+			if err != nil {
+				return nil, err
+			}
+			var shortIDs []int64
+			for index, lease := range leases {
+				switch {
+				case lease.GrantedTTL == 0 || len(lease.Keys) > 0:
+					// The key is the anchor of a grant that was in progress, or belongs to a direct client.
+				case lease.GrantedTTL > maxAwaitedSeconds:
+					longIDs = append(longIDs, pendingIDs[index])
+				default:
+					shortIDs = append(shortIDs, pendingIDs[index])
+				}
+			}
+			if pendingIDs = shortIDs; len(pendingIDs) > 0 {
+				if err := s.Clock.Sleep(ctx, renewalInterval); err != nil {
+					return nil, err
+				}
+			}
 		}
 	}
+	return longIDs, nil
 }
 
 // listTombstonedLeases returns the leases that exist although their id has a tombstone.

@@ -24,9 +24,16 @@ type Cluster interface {
 	ListLeaseIDs(ctx context.Context) ([]int64, error)
 	// InspectLease answers with GrantedTTL 0 if the lease does not exist.
 	InspectLease(ctx context.Context, leaseID int64, withKeys bool) (*pb.LeaseTimeToLiveResponse, error)
+	// InspectLeases is InspectLease with keys, for each of leaseIDs at once.
+	InspectLeases(ctx context.Context, leaseIDs []int64) ([]*pb.LeaseTimeToLiveResponse, error)
 	Compact(ctx context.Context, revision int64) error
 	// HasSkipped reports whether the cluster knows of a revision bump that has left out revision.
 	HasSkipped(ctx context.Context, revision int64) (bool, error)
+	// ListMembers returns the address of each member of an etcd cluster, as of a time after the call began.
+	ListMembers(ctx context.Context) ([]string, error)
+	// CountProposals makes a linearizable read on one of them, and then reads its counts. It may fail with
+	// ErrMemberStopped.
+	CountProposals(ctx context.Context, address string) (protocol.ProposalCounts, error)
 	// Freeze makes the cluster refuse every write for good, and keeps it readable. However late the call arrives, it
 	// has no effect on a cluster that has been restored since standby was read.
 	Freeze(ctx context.Context, standby protocol.State) error

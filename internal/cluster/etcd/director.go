@@ -31,6 +31,8 @@ type Director struct {
 	generationWait atomic.Pointer[generationWait]
 	// renewedNumber is that of the last epoch whose cleanup has renewed the leases. A repetition would extend them again.
 	renewedNumber atomic.Uint64
+	// idleMembers is indexed by side.
+	idleMembers [2]idleMembers
 }
 
 type generationWait struct {
@@ -124,7 +126,8 @@ func (d *Director) executeSteps(
 		if err == nil {
 			state, err = d.ReadState(ctx, side, 0)
 		}
-		if err == nil && state.Epoch != step.Next {
+		// A takeover that has only stopped the cursor leaves the epoch as it was.
+		if err == nil && state.Epoch != step.Next && state.Epoch != step.Previous.Epoch {
 			break
 		}
 	}
@@ -154,6 +157,11 @@ func (d *Director) doWork(ctx context.Context, work protocol.Work, epoch protoco
 	switch work {
 	case protocol.WorkAnchorLeases:
 		return d.AnchorLeases(ctx, epoch)
+	case protocol.WorkCheckMembers:
+		_, err := d.readIdleState(ctx, epoch.Primary.GetOther())
+		return err
+	case protocol.WorkPrepareTakeover:
+		return d.prepareTakeover(ctx, epoch)
 	case protocol.WorkProveStandby:
 		return d.proveStandby(ctx, epoch)
 	case protocol.WorkRenewPrimary:
@@ -211,7 +219,14 @@ func (d *Director) awaitDrain(ctx context.Context, epoch protocol.Epoch) error {
 	if err := d.Clock.Sleep(ctx, max(0, start+drainDuration-d.Clock.GetTime())); err != nil {
 		return err
 	}
-	return d.waitForStandby(ctx, epoch)
+	if err := d.waitForStandby(ctx, epoch); err != nil {
+		return err
+	}
+	standby, err := d.readIdleState(ctx, epoch.Primary.GetOther())
+	if err != nil {
+		return err
+	}
+	return protocol.CheckCaughtUp(epoch, standby)
 }
 
 // waitForStandby polls until the standby has replayed epoch, or never will.

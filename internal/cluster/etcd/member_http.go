@@ -83,11 +83,16 @@ func (c *Connections) readMetrics(ctx context.Context, side protocol.Side, addre
 		return node.getMetrics(), nil
 	}
 	var metrics memberMetrics
-	page, err := c.httpClients[side].getPage(ctx, address, "/metrics")
-	fields := map[string]*int64{
+	err := c.httpClients[side].readMetrics(ctx, address, map[string]*int64{
 		"etcd_server_quota_backend_bytes":           &metrics.quotaBytes,
 		"etcd_debugging_server_lease_expired_total": &metrics.expiredLeaseCount,
-	}
+	})
+	return metrics, err
+}
+
+// readMetrics sets each of fields that the member at address reports, and leaves the others alone.
+func (c httpClient) readMetrics(ctx context.Context, address string, fields map[string]*int64) error {
+	page, err := c.getPage(ctx, address, "/metrics")
 	for line := range strings.Lines(string(page)) {
 		if name, text, _ := strings.Cut(line, " "); fields[name] != nil && err == nil {
 			var value float64
@@ -95,5 +100,5 @@ func (c *Connections) readMetrics(ctx context.Context, side protocol.Side, addre
 			*fields[name] = int64(value)
 		}
 	}
-	return metrics, err
+	return err
 }

@@ -97,34 +97,50 @@ func (s *strayScan) addRevisions(first, last int64) {
 // extendStrayScan reads through head. Revisions that have been compacted count as stray.
 func (s Site) extendStrayScan(ctx context.Context, side protocol.Side, scan *strayScan, head int64) error {
 	scan.through = max(scan.through, 1) // etcd's first revision has no event.
-	if scan.through >= head {
-		return nil
-	}
-	reader := s.Clusters[side].OpenReader(ctx, scan.through)
-	defer reader.Close()
-	for scan.through < head {
-		revisions, err := reader.Read(ctx, callTimeout)
-		switch {
-		case errors.Is(err, rpctypes.ErrGRPCCompacted):
-			scan.addRevisions(scan.through+1, head)
-			scan.through = head
-		case err != nil:
-			return err
-		case len(revisions) == 0:
-			return fmt.Errorf("the %s sent no revision after %d, expected %d", side, scan.through, head)
-		}
-		for _, revision := range revisions {
-			scan.through = revision.Number
-			for _, event := range revision.ListStrayEvents() {
-				scan.addRevisions(revision.Number, revision.Number)
-				if len(scan.strays.Keys) == maxStrayKeyCount {
-					break
-				}
-				if key := fmt.Sprintf("%.80q", event.Kv.Key); !slices.Contains(scan.strays.Keys, key) {
-					scan.strays.Keys = append(slices.Clip(scan.strays.Keys), key)
-				}
+	var err error
+	scan.through, err = s.visitRevisions(ctx, side, scan.through, head, func(revision protocol.Revision) error {
+		for _, event := range revision.ListStrayEvents() {
+			scan.addRevisions(revision.Number, revision.Number)
+			if len(scan.strays.Keys) == maxStrayKeyCount {
+				break
+			}
+			if key := fmt.Sprintf("%.80q", event.Kv.Key); !slices.Contains(scan.strays.Keys, key) {
+				scan.strays.Keys = append(slices.Clip(scan.strays.Keys), key)
 			}
 		}
+		return nil
+	})
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		scan.addRevisions(scan.through+1, head)
+		scan.through, err = head, nil
 	}
-	return nil
+	return err
+}
+
+// visitRevisions passes the revisions of side from after+1 through at least head to visit. It returns the last one that
+// visit has accepted, or after.
+func (s Site) visitRevisions(ctx context.Context, side protocol.Side, after, head int64,
+	visit func(protocol.Revision) error,
+) (int64, error) {
+	if after >= head {
+		return after, nil
+	}
+	reader := s.Clusters[side].OpenReader(ctx, after)
+	defer reader.Close()
+	for after < head {
+		revisions, err := reader.Read(ctx, callTimeout)
+		if err != nil {
+			return after, err
+		}
+		if len(revisions) == 0 {
+			return after, fmt.Errorf("the %s sent no revision after %d, expected %d", side, after, head)
+		}
+		for _, revision := range revisions {
+			if err := visit(revision); err != nil {
+				return after, err
+			}
+			after = revision.Number
+		}
+	}
+	return after, nil
 }

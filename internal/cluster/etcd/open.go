@@ -39,6 +39,7 @@ func OpenSite(site plan.Site, dial network.DialFunc) (*Connections, error) {
 			return nil, fmt.Errorf("cluster %s: %w", planned.Name, err)
 		}
 		c.Clusters[side], c.httpClients[side] = c.Clients[side], newHTTPClient(planned.TLS, dial)
+		c.Clients[side].peers, c.Clients[side].httpClient = planned.Peers, c.httpClients[side]
 	}
 	return c, nil
 }

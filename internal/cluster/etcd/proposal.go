@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"strings"
 	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -133,7 +132,7 @@ func verifyPeer(ctx context.Context, selected *member, memberID uint64, planned 
 			advertised = listed.PeerURLs
 		}
 	}
-	if !slices.ContainsFunc(advertised, func(url string) bool { return strings.HasSuffix(url, "://"+planned) }) {
+	if !isAdvertised(advertised, planned) {
 		return fmt.Errorf("%w: %s advertises %q, expected %s", errWrongPeer, selected.address, advertised, planned)
 	}
 	return nil

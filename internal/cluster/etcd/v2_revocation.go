@@ -4,34 +4,24 @@ import (
 	"context"
 	"errors"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/kv"
 )
-
-// maxConcurrentLeaseCallCount lets the calls of a cleanup share commits and read barriers.
-const maxConcurrentLeaseCallCount = 64
 
 // RaiseTerm has nothing to do: v2 executes a grant at most once, and a revocation names its grant.
 func (t *v2Transport) RaiseTerm(context.Context, uint64) error { return nil }
 
 // Revoke ends those of leaseIDs that have a tombstone.
 func (t *v2Transport) Revoke(ctx context.Context, _ uint64, leaseIDs []int64) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentLeaseCallCount)
-	for _, leaseID := range leaseIDs {
-		group.Go(func() error {
-			err := t.nodes.callMember(ctx, func(ctx context.Context, selected *member) error {
-				return t.revokeGrant(ctx, t.nodes.v2Nodes[selected.address].service, leaseID)
-			})
-			if errors.Is(err, kv.ErrLeaseNotFound) {
-				return nil
-			}
-			return err
+	return callForEach(ctx, len(leaseIDs), func(ctx context.Context, index int) error {
+		err := t.nodes.callMember(ctx, func(ctx context.Context, selected *member) error {
+			return t.revokeGrant(ctx, t.nodes.v2Nodes[selected.address].service, leaseIDs[index])
 		})
-	}
-	return group.Wait()
+		if errors.Is(err, kv.ErrLeaseNotFound) {
+			return nil
+		}
+		return err
+	})
 }
 
 // revokeGrant reads the tombstone after the grant, which therefore is not that of a later lease with the same id.

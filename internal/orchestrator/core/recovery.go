@@ -211,7 +211,8 @@ func (t *tick) recoverSyncMode() {
 	// While the link works, the source is slow and not cut off. It forwards its clients' requests, and could not take
 	// over the others.
 	isSourceSlow := max(t.source.getContactAge(), t.target.getContactAge()) < stall/2
-	if canForce && !isSourceSlow && (isRollingBack || t.isSourceNeeded()) {
+	// A takeover would block all clients until its obstacle has passed, and the target can serve them alone.
+	if canForce && !isSourceSlow && (isRollingBack && t.source.latest.Adapter.Obstacle == "" || t.isSourceNeeded()) {
 		t.forceRollback(epoch, reason+", and is healthy and still needed")
 		return
 	}

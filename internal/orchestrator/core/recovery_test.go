@@ -82,6 +82,26 @@ func TestRecoveryInSyncMode(t *testing.T) {
 	}
 }
 
+// The step must begin in the tick before the stall is overdue, because a v2 target needs no preparation.
+func TestRollbackIsNotForcedOntoASourceWithAnObstacle(t *testing.T) {
+	for _, obstacle := range []string{"", "a paused member"} {
+		isForced := false
+		for delay := 400 * time.Millisecond; delay < time.Second; delay += 10 * time.Millisecond {
+			s := newSimulation(t, 1)
+			s.runSteps("seed", "move all", "promote")
+			s.source.modifyStatus = func(status *replication.Status) { status.Adapter.Obstacle = obstacle }
+			s.linkDown = true
+			s.runFor(delay)
+			s.submitStep("rollback all")
+			s.runFor(time.Second)
+			isForced = isForced || strings.Contains(strings.Join(s.listTransitions(), " "), "promote forced_rollback")
+		}
+		if isForced != (obstacle == "") {
+			t.Errorf("with the obstacle %q a rollback is forced: %v", obstacle, isForced)
+		}
+	}
+}
+
 func TestNoRecoveryWithoutAStall(t *testing.T) {
 	for name, inject := range map[string]func(*simulation){
 		"slow target election": func(s *simulation) {

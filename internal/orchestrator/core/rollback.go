@@ -15,7 +15,7 @@ type RollbackState string
 const (
 	// RollbackAvailable means that it would be accepted, and lose no acknowledged write.
 	RollbackAvailable RollbackState = "available"
-	// RollbackDelayed means that it would be accepted, and then wait until the source has caught up.
+	// RollbackDelayed means that it would be accepted, and then wait until the source has caught up, or is safe.
 	RollbackDelayed RollbackState = "delayed"
 	// RollbackUnavailable means that it would be refused.
 	RollbackUnavailable RollbackState = "unavailable"
@@ -97,6 +97,8 @@ func (f *observedStatus) describeRollback() (state RollbackState, reason string)
 		return RollbackUnnecessary, ""
 	case f.isDetached() && f.checkMirror() != nil:
 		return RollbackDelayed, fmt.Sprintf("cluster %s must catch up first: %s", f.source.Name, f.checkMirror().reason)
+	case f.primary == f.target && f.source.latest.Adapter.Obstacle != "":
+		return RollbackDelayed, f.source.latest.Adapter.Obstacle
 	}
 	return RollbackAvailable, ""
 }

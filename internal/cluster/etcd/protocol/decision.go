@@ -20,16 +20,20 @@ const stepBits = 32
 var ErrRefused = errors.New("transition refused")
 
 // Work is the set of what must succeed between the read of a State and the transaction of its Step.
-type Work uint8
+type Work uint16
 
 // The kinds of work, in their order.
 const (
 	WorkAnchorLeases Work = 1 << iota
+	// WorkCheckMembers fails while a member of the standby may have a queue of revocations.
+	WorkCheckMembers
 	// WorkProveStandby renews the standby's leases, between two reads that pass CheckCaughtUp.
 	WorkProveStandby
 	WorkRenewPrimary
-	// WorkAwaitDrain lets the gateways' revocations arrive, and the standby catch up.
+	// WorkAwaitDrain lets the gateways' revocations arrive, and the standby catch up with idle members.
 	WorkAwaitDrain
+	// WorkPrepareTakeover requires idle members, and repairs the StrayEffects.
+	WorkPrepareTakeover
 	// WorkAwaitTerm waits until the primary has left Epoch.FencedTerm.
 	WorkAwaitTerm
 	// WorkEndUnanchoredLeases leads to PlanRevocation's step instead while a lease with a tombstone exists.
@@ -64,11 +68,14 @@ func (s State) listGuards() []*pb.Compare {
 	return guards
 }
 
-// NewRequest returns the step's transaction. It succeeds at most once.
+// NewRequest returns the step's transaction. It writes the epoch at most once. A takeover may stop the cursor instead.
 func (s *Step) NewRequest() *pb.TxnRequest {
 	operations := append([]*pb.RequestOp{newPut(epochKey, encodeValue(s.Next), 0)}, s.identityOperations...)
 	if s.cursorOperation != nil {
 		operations = append(operations, s.cursorOperation)
+	}
+	if s.Work&WorkPrepareTakeover != 0 {
+		operations = s.Previous.guardCursor(operations)
 	}
 	return &pb.TxnRequest{Compare: s.Previous.listGuards(), Success: operations}
 }
@@ -203,12 +210,9 @@ func (s State) planForcedRollback(transition replication.Transition) (*Step, err
 		return nil, fmt.Errorf("%w: the %s has not applied sync epoch %d, so it may lack visible writes", ErrRefused,
 			s.Side, transition.From)
 	}
-	step := newDecidedStep(s, WorkNone, ModeStandalone, transition.To).replaceLink()
+	step := newDecidedStep(s, WorkPrepareTakeover, ModeStandalone, transition.To).replaceLink()
 	step.Next.Primary, step.Next.Tenure = s.Side, step.Next.Number
-	step.Next.Fork = Fork{Link: s.Cursor.Link, Revision: s.getReplayedRevision()}
-	if s.Cursor.Revision == 0 {
-		step.Next.Fork.Revision = s.CursorModRevision
-	}
+	step.Next.Fork = Fork{Link: s.Cursor.Link, Revision: s.GetLastCommonRevision()}
 	return step, nil
 }
 
@@ -235,7 +239,7 @@ func (s State) planPreparation(level replication.Preparation) (*Step, error) {
 	case epoch.Mode < ModeAsync:
 		return nil, s.refuse("sync mode without a standby")
 	case epoch.Mode == ModeAsync:
-		return newStep(s, WorkNone, ModeSync), nil
+		return newStep(s, WorkCheckMembers, ModeSync), nil
 	}
 	// Each write of the key makes the gateways repeat their calls in progress, so one step does all that is left.
 	step := newStep(s, WorkNone, s.Epoch.Mode)
@@ -243,7 +247,7 @@ func (s State) planPreparation(level replication.Preparation) (*Step, error) {
 		step.Work, step.Next.IsStandbyReady = WorkProveStandby, true
 	}
 	if level == replication.PreparationHandover && s.Epoch.Mode != ModeDraining {
-		step.Work, step.Next.Mode = step.Work|WorkRenewPrimary, ModeDraining
+		step.Work, step.Next.Mode = step.Work|WorkCheckMembers|WorkRenewPrimary, ModeDraining
 	}
 	if step.Work == WorkNone {
 		return nil, nil

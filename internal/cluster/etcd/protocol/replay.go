@@ -13,6 +13,8 @@ import (
 type Revision struct {
 	Number int64
 	Events []*mvccpb.Event
+	// DirectLeases have no anchor, and a key in Events. Only a bridge sets it.
+	DirectLeases []Lease
 }
 
 // GetClientEvents returns the events that are not on reserved keys.
@@ -48,7 +50,7 @@ const (
 
 // newReplay returns the replay of revision on the side standby, where previous is the cursor before it.
 func newReplay(standby Side, previous Cursor, revision Revision, countKeys KeyCounter) (Replay, error) {
-	replay := Replay{Cursor: Cursor{Link: previous.Link, Revision: revision.Number}}
+	replay := Replay{Grants: revision.DirectLeases, Cursor: Cursor{Link: previous.Link, Revision: revision.Number}}
 	events := make([]*mvccpb.Event, 0, len(revision.Events))
 	for _, event := range revision.Events {
 		switch pair := event.Kv; {
@@ -74,7 +76,7 @@ func newReplay(standby Side, previous Cursor, revision Revision, countKeys KeyCo
 		}
 		events = append(events, event)
 	}
-	operations, err := listOperations(Revision{revision.Number, events}, countKeys)
+	operations, err := listOperations(Revision{Number: revision.Number, Events: events}, countKeys)
 	if err != nil {
 		return Replay{}, fmt.Errorf("count the keys before revision %d: %w", revision.Number, err)
 	}

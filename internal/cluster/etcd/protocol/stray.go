@@ -29,7 +29,10 @@ func (f Fork) raise(link uint64, revision int64) Fork {
 
 // getReplayedRevision returns the last revision that a replay has reproduced exactly, or 0.
 func (s State) getReplayedRevision() int64 {
-	if s.isCursorMisplaced() {
+	switch {
+	case s.isCursorStopped():
+		return -s.Cursor.Revision
+	case s.isCursorMisplaced():
 		return s.Cursor.Revision - 1
 	}
 	return s.Cursor.Revision

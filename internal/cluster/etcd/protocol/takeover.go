@@ -1,0 +1,124 @@
+package protocol
+
+import (
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+)
+
+// A standby that takes over keeps its stray revisions. Two kinds must not reach clients as they are: the revocation of
+// a lease on which a holder may still rely, and a misplaced replay, whose conditions were evaluated on another history.
+// See journal/etcd-standby-revocations.md.
+
+// ProposalCounts are the metrics of the proposals that one member has made.
+type ProposalCounts struct{ Pending, Failed int64 }
+
+// IsIdle reports whether a member has no queue of revocations, given its counts before and after a linearizable read.
+// Such a queue has a pending proposal, except in the instant after one has ended.
+func IsIdle(before, after ProposalCounts) bool { return before.Pending == 0 && after == before }
+
+// isCursorStopped reports whether a takeover has ended the replays. Cursor.Revision is then a negated lower bound.
+func (s State) isCursorStopped() bool { return s.Cursor.Revision < 0 }
+
+// GetLastCommonRevision returns a revision through which the standby s has no stray revision.
+func (s State) GetLastCommonRevision() int64 {
+	if s.Cursor.Revision == 0 {
+		return s.CursorModRevision
+	}
+	return s.getReplayedRevision()
+}
+
+// HasStrayRevision reports whether s is of a standby in sync mode that has a revision of its own.
+func (s State) HasStrayRevision() bool {
+	return s.Epoch.IsSync() && !s.IsPrimary() && s.Revision > s.GetLastCommonRevision()
+}
+
+// guardCursor makes the operations of a takeover from s conditional on the absence of later replays, one of which may
+// be misplaced. Otherwise it stops the cursor, so that a running mirror cannot fail the next attempt too.
+func (s State) guardCursor(operations []*pb.RequestOp) []*pb.RequestOp {
+	if s.isCursorStopped() {
+		return operations
+	}
+	stopped := Cursor{Link: s.Cursor.Link, Revision: -s.GetLastCommonRevision(), IsClosed: true}
+	return []*pb.RequestOp{newNested(&pb.TxnRequest{
+		Compare: []*pb.Compare{compareModRevision(cursorKey, s.CursorModRevision)},
+		Success: operations,
+		Failure: []*pb.RequestOp{newPut(cursorKey, encodeValue(stopped), 0)},
+	})}
+}
+
+// StrayEffects is what a takeover must repair. The zero value has nothing.
+type StrayEffects struct {
+	// MisplacedRevision is that of a misplaced replay with clients' events, or 0.
+	MisplacedRevision int64
+	// misplacedKeys maps each key of it that no later revision has changed to its mod_revision, or to 0 if it is deleted.
+	misplacedKeys map[string]int64
+}
+
+// Add takes the standby's next revision. It returns the read of the anchors that a stray revision has deleted, which
+// ParseTTLs decodes, or nil.
+func (e *StrayEffects) Add(revision Revision) (*pb.TxnRequest, error) {
+	var cursor Cursor
+	var anchorReads []*pb.RequestOp
+	for _, event := range revision.Events {
+		switch key := event.Kv.Key; {
+		case string(key) == cursorKey && event.Type == mvccpb.PUT:
+			if err := decodeValue(key, event.Kv.Value, &cursor); err != nil {
+				return nil, err
+			}
+		case isAnchor(key) && event.Type == mvccpb.DELETE:
+			anchorReads = append(anchorReads, newPastRange(string(key), revision.Number-1))
+		}
+		delete(e.misplacedKeys, string(event.Kv.Key))
+	}
+	if cursor == (Cursor{}) && len(anchorReads) > 0 {
+		return &pb.TxnRequest{Success: anchorReads}, nil
+	}
+	if events := revision.GetClientEvents(); cursor.Revision > 0 && cursor.Revision != revision.Number &&
+		len(events) > 0 {
+		e.MisplacedRevision, e.misplacedKeys = revision.Number, map[string]int64{}
+		for _, event := range events {
+			e.misplacedKeys[string(event.Kv.Key)] = 0
+			if event.Type == mvccpb.PUT {
+				e.misplacedKeys[string(event.Kv.Key)] = revision.Number
+			}
+		}
+	}
+	return nil, nil
+}
+
+func newPastRange(key string, revision int64) *pb.RequestOp {
+	operation := newRange(key, "")
+	operation.GetRequestRange().Revision = revision
+	return operation
+}
+
+// ListMisplacedKeys returns the keys that still show the misplaced replay.
+func (e *StrayEffects) ListMisplacedKeys() []string { return slices.Sorted(maps.Keys(e.misplacedKeys)) }
+
+// NewPreviousRequest returns the read of key before the misplaced replay.
+func (e *StrayEffects) NewPreviousRequest(key string) *pb.TxnRequest {
+	return &pb.TxnRequest{Success: []*pb.RequestOp{newPastRange(key, e.MisplacedRevision-1)}}
+}
+
+// NewRevertRequest returns the write that gives key the value in the response to NewPreviousRequest, on a standby in
+// epoch. It deletes a key whose lease has ended since. It is safe to repeat.
+func (e *StrayEffects) NewRevertRequest(epoch Epoch, key string, previous *pb.TxnResponse) *pb.TxnRequest {
+	revert := newDelete(key, "")
+	switch pairs := previous.Responses[0].GetResponseRange().Kvs; {
+	case len(pairs) == 0:
+	case pairs[0].Lease == 0:
+		revert = newPut(key, pairs[0].Value, 0)
+	default:
+		revert = newNested(&pb.TxnRequest{
+			Compare: []*pb.Compare{compareValue(getAnchorKey(pairs[0].Lease), pb.Compare_GREATER, int64(0))},
+			Success: []*pb.RequestOp{newPut(key, pairs[0].Value, pairs[0].Lease)},
+			Failure: []*pb.RequestOp{revert},
+		})
+	}
+	return addFence(epoch, &pb.TxnRequest{
+		Compare: []*pb.Compare{compareModRevision(key, e.misplacedKeys[key])}, Success: []*pb.RequestOp{revert},
+	})
+}
