@@ -88,8 +88,8 @@ func TestRetireEndsOnlyLeasesThatHaveHadAnAnchor(t *testing.T) {
 				}
 			}
 			reserved, err := target.direct.Get(t.Context(), protocol.ReservedStart, clientv3.WithFromKey())
-			if err != nil || reserved.Count != 1 {
-				t.Errorf("the reserved keys are %v with error %v, expected only the epoch", reserved, err)
+			if err != nil || reserved.Count != 2 {
+				t.Errorf("the reserved keys are %v with error %v, expected the epoch and the identity", reserved, err)
 			}
 		})
 	}

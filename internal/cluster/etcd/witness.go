@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // readWitness returns the witness of standby, with an event of its last replay unless that has been compacted.
@@ -77,14 +79,24 @@ func (c *Client) HasSkipped(ctx context.Context, revision int64) (isSkipped bool
 			return err
 		}
 		status, err := c.v2Nodes[selected.address].readStatus(ctx)
-		if err != nil {
-			return err
-		}
-		for _, branch := range status.Control.Lineage {
-			// A bump continues at the clock, which is also the branch's id.
-			isSkipped = isSkipped || int64(branch.Base.Revision) < revision && revision < int64(branch.ID)
-		}
-		return nil
+		isSkipped = err == nil && isInGap(status, kv.Revision(revision))
+		return err
 	})
 	return isSkipped, err
+}
+
+// isInGap reports whether a branch of a v2 cluster has begun with a bump over revision. A bump continues at the clock,
+// which is also the branch's id. The branch of an import has no bump, so its revisions stay below its id.
+func isInGap(status *replication.Status, revision kv.Revision) bool {
+	lineage := status.Control.Lineage
+	for index, branch := range lineage {
+		last, start := status.Position.Revision, kv.Revision(branch.ID)
+		if index+1 < len(lineage) {
+			last = lineage[index+1].Base.Revision
+		}
+		if branch.Base.Revision < revision && revision < start && start <= last {
+			return true
+		}
+	}
+	return false
 }

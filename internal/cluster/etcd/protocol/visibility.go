@@ -27,10 +27,10 @@ func CheckVisibility(epoch Epoch, revision int64, state State) Verdict {
 		return VerdictWait
 	case state.Epoch.Tenure != epoch.Tenure:
 		return VerdictAbandon
-	case state.Epoch.IsSync():
+	case state.Epoch.IsSync() && state.Epoch.Link == epoch.Link:
 		return VerdictWait
 	}
-	return VerdictRelease // The primary has detached.
+	return VerdictRelease // The primary has detached. The standby of a later link was seeded after that.
 }
 
 // CanCompact reports whether compacting both clusters at revision keeps what the mirror of epoch still has to read.

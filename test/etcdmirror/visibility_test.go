@@ -1,0 +1,38 @@
+package etcdmirror
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
+)
+
+func TestWatchContinuesOnAGatewayThatHasMissedASeed(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep, promoteStep)
+		isolated, gateway, delivered := r.processes[1], r.gateways[1], int64(0)
+		r.startTask(func() {
+			_ = gateway.Watch(gateway.ctx, r.clusters[protocol.Target].getRevision(), false,
+				func(revisions []protocol.Revision) { delivered = revisions[len(revisions)-1].Number })
+		})
+		r.putKey("key", "first", 0)
+		isolated.cutUntil[protocol.Source] = r.now + time.Hour
+		r.putKey("key", "second", 0)
+		isolated.cutUntil[protocol.Target] = r.now + time.Hour
+		r.sleep(time.Second)
+		r.abandonCluster(protocol.Source, true)
+		r.sleep(2 * time.Second)
+		r.followInstruction()
+		r.sleep(5 * time.Second)
+		if mode := r.getRecord().Transition.To.Mode; mode != replication.ModeSync {
+			t.Errorf("the site is in mode %s, expected sync", mode)
+		}
+		isolated.cutUntil = [2]time.Duration{}
+		r.putKey("key", "third", 0)
+		r.sleep(2 * time.Second)
+		if expected := r.clusters[protocol.Target].getRevision(); delivered != expected {
+			t.Errorf("the watch has delivered revision %d, expected %d", delivered, expected)
+		}
+	})
+}
