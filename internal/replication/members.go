@@ -37,8 +37,7 @@ type Membership struct {
 	Members []RaftMember `field:"1"`
 	// IsChanged is false while Members comes from the node's flags.
 	IsChanged bool `field:"2"`
-	// HasEtcdEpochKey is true if the cluster holds EtcdEpochKey. Only the reply to a MemberCommand without a Topology
-	// has it.
+	// HasEtcdEpochKey is true if the cluster is a standalone primary, and holds EtcdEpochKey.
 	HasEtcdEpochKey bool `field:"3"`
 }
 

@@ -51,11 +51,7 @@ func (n *Node) changeMembers(ctx context.Context, command *replication.MemberCom
 	if command.Topology != nil {
 		return n.Execute(ctx, &replication.Command{Topology: command.Topology})
 	}
-	status, err := n.GetStatus(ctx, nil)
-	if err == nil {
-		status.Membership.HasEtcdEpochKey = membership.HasEtcdEpochKey
-	}
-	return status, err
+	return n.GetStatus(ctx, nil)
 }
 
 // GetMembership returns the newest membership that the node knows.

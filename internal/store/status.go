@@ -27,6 +27,7 @@ func (n *Node) GetStatus(_ context.Context, request *replication.StatusRequest) 
 		},
 		UnixMicroseconds: time.Now().UnixMicro(), LastBackupUnixMicroseconds: n.backups.completedAt.Load(),
 	}
+	_, status.Membership.HasEtcdEpochKey, _ = v.readEtcdEpoch() // A view that cannot be read serves no step either.
 	n.health.fillStatus(v, status)
 	n.relays.fillStatus(request, status)
 	n.bulk.fillStatus(status)

@@ -19,6 +19,8 @@ import (
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -72,8 +74,18 @@ func TestSiteFromEtcdIsAnOrdinaryV2Site(t *testing.T) {
 		"--identity", certs.GetDirectory(s.getCertsRoot(), certs.DefaultOperator))
 
 	planned.Target.Identity, planned.Gateways, planned.GatewayTLS = "", nil, plan.TLSFiles{}
-	planned.Groups = []string{groupName}
+	planned.Migration, planned.Groups = 0, []string{groupName}
 	s.startNextTarget()
+	nextPlan := filepath.Join(s.directory, "next-plan.yaml")
+	testsupport.WaitUntil(t, waitTimeout, "the seed is refused for the reserved keys", func() bool {
+		output, err := exec.CommandContext(t.Context(), os.Args[0], "seed", "--plan", nextPlan).CombinedOutput()
+		if err == nil {
+			t.Fatalf("the seed has succeeded although a gateway of the first migration may run:\n%s", output)
+		}
+		return strings.Contains(string(output), "reserved keys of a migration from etcd")
+	})
+	_, _, err = s.applications[0].Delete(t.Context(), kv.Prefix(replication.EtcdReservedStart))
+	testsupport.RequireNoError(t, err)
 	s.runStep(core.ActionRun)
 	s.runStep(core.ActionRetire)
 	s.Select(0, testbed.RoleTarget).Kill()

@@ -59,6 +59,7 @@ func TestStandbyRefusesEveryWriteAfterASnapshot(t *testing.T) {
 
 		if target.binary == v2Binary {
 			target.restartNodes()
+			waitForTarget(t, s.connect().Site)
 		} else {
 			target.children[0].Kill()
 			target.start()

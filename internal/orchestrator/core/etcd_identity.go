@@ -1,6 +1,10 @@
 package core
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/zorvanne/cutover/internal/base/codec"
+)
 
 // checkMigrationID fails before a migration from etcd, unless the plan has an id that init has made for it.
 func (f *observedSite) checkMigrationID() *refusal {
@@ -27,4 +31,16 @@ func (f *observedSite) checkPrimaryHasHistory() *refusal {
 			"cluster %s does not belong to the plan's migration, so the gateways do not serve it", f.primary.Name)
 	}
 	return nil
+}
+
+// checkEtcdMigrationEnded fails while the gateways of a migration from etcd may still serve from the source. No status
+// counts their clients, and they would not follow the keyspace to the target.
+func (f *observedSite) checkEtcdMigrationEnded() *refusal {
+	if !f.isStandalone() || f.isRetired() || f.source.Version != codec.V2 ||
+		!f.source.latest.Membership.HasEtcdEpochKey {
+		return nil
+	}
+	return refusePermanently(
+		`replace that migration's gateways, and then delete the keys; see "After the retire" in docs/migrate-etcd.md`,
+		"cluster %s holds the reserved keys of a migration from etcd, whose gateways would stay with it", f.source.Name)
 }

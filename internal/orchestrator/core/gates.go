@@ -200,7 +200,8 @@ func (f *observedSite) checkIdentity() *refusal {
 			}
 		}
 	}
-	return cmp.Or(f.source.checkSingleInstance(), f.target.checkSingleInstance(), f.checkMigrationID())
+	return cmp.Or(f.source.checkSingleInstance(), f.target.checkSingleInstance(), f.checkMigrationID(),
+		f.checkEtcdMigrationEnded())
 }
 
 func (f *observedSite) checkOwnership() *refusal {
