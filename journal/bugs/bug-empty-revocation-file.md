@@ -3,8 +3,10 @@
 **Found by** a model tester, who saw a server read `ca.crt` between the truncation and the write of a `cp`. The same read of `revoked.pem` was valid, and revoked nothing:
 for a second, or on a full disk until the next copy.
 
-**Fix.** A file that has become empty keeps the previous list, and sets the reload error. Deleting the file still clears the list.
+**First fix.** A file that had become empty kept the previous list. A process that started with an empty file revoked nothing, and a copy that ended between two blocks was valid.
 
-**Limit.** A process that starts with an empty file revokes nothing, since a mounted Secret may hold one on purpose. A copy that ends exactly between two blocks is valid too.
+**Second fix.** No process starts with an empty file, or with fewer blocks than the first line counts, which `cutover certs` writes. See [credential files](../credential-files.md).
 
-**Test.** `security` TestTruncatedRevocationFileKeepsItsKeysRevoked.
+**Limit.** A list that is written by hand without that line, and a missing file, cannot be told from a partial copy at the start.
+
+**Test.** `TestNoProcessStartsWithAPartialFile` and `TestNoChangeOfTheFilesLiftsARevocation` in `internal/network/security`.

@@ -1,0 +1,14 @@
+# A limited client could use another's lease after a collision
+
+**Found by** a model's review of [the design](../authorization.md), which stated it.
+
+**Cause.** Ownership was a 23-bit hash of the name in the lease's id. Two names of an outside authority can share it, and one in 8 million of the ids that the store chooses has a given owner's hash.
+
+**Fix.** From feature version 5 the store records the owner, and hides the lease from other limited clients. See [lease owners](../lease-owners.md).
+
+**Still open.** The hash alone protects a lease in front of etcd, one from before version 5 or from etcd, and one whose id a client without limits chose. etcd stores nothing with a lease, and an anchor exists only from the seed to the retire.
+A chosen id's `GrantID` cannot change, because released libraries compute it.
+
+**Cost.** 10 bytes in each request of a limited client, and 2 in each stored lease whose id the store chose.
+
+**Test.** `TestOnlyItsOwnerFindsALeaseFromVersion5` in `internal/state`, and `TestClientsWithOneLeaseTagDoNotShareLeases` in `test/authorization`. `TestLeaseOnEtcdHasOneOwner` is an expected failure.
