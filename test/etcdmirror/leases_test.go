@@ -141,6 +141,28 @@ func TestLaggingMirrorSurvivesAReusedLeaseID(t *testing.T) {
 	}
 }
 
+func TestLateGrantLeavesAReusedIDItsOwnTTL(t *testing.T) {
+	s, stopBridge := startMirroredSite(t, 1)
+	earlier, target := s.grantLease(protocol.Lease{ID: 1, TTL: 3600}), s.clusters[protocol.Target]
+	deliverGrant := s.captureProposal(protocol.Target, func(transport etcd.Transport, term uint64) error {
+		return transport.Send(t.Context(), term,
+			[]protocol.Replay{{Grants: []protocol.Lease{earlier}, Transaction: newTxn()}})
+	})
+	testsupport.RequireNoError(t, s.gateway.Revoke(t.Context(), earlier.ID))
+	s.waitForMirror()
+	stopBridge()
+	// This stands for the expiry of the standby's copy.
+	_, err := target.direct.Revoke(t.Context(), clientv3.LeaseID(earlier.ID))
+	testsupport.RequireNoError(t, err)
+	later := s.grantLease(protocol.Lease{ID: earlier.ID, TTL: 600})
+	deliverGrant()
+	s.startBridge()
+	s.handOver()
+	ttl := target.inspectLease(later.ID).GrantedTTL
+	testsupport.ExpectFailure(t, "bug-late-grant-keeps-earlier-ttl", ttl != later.TTL,
+		"the lease has TTL %d on the new primary, expected %d", ttl, later.TTL)
+}
+
 func TestDirectLeaseIsMirrored(t *testing.T) {
 	for name, binary := range map[string]string{"etcd": *targetBinary, "v2": v2Binary} {
 		t.Run(name, func(t *testing.T) {

@@ -128,17 +128,33 @@ func TestHandoverWaitsOnlyForAMemberThatMayHaveLed(t *testing.T) {
 	s.runTransition(replication.ForcedRollback, protocol.Source, replication.ModeAsync)
 }
 
-func TestTakeoverOutlastsALeaseThatTheSourceHasRevoked(t *testing.T) {
+// measureTakeover returns the time from the grant of a lease until the source, which has revoked it, is the primary.
+func measureTakeover(t *testing.T, ttl time.Duration, shouldCompact bool) time.Duration {
 	s, _ := startMirroredSite(t, 1)
 	s.handOver()
-	start := time.Now()
-	lease := s.grantLease(protocol.Lease{TTL: 5})
-	_, err := s.clusters[protocol.Source].direct.Revoke(t.Context(), clientv3.LeaseID(lease.ID))
+	start, source := time.Now(), s.clusters[protocol.Source].direct
+	lease := s.grantLease(protocol.Lease{TTL: int64(ttl.Seconds())})
+	revoked, err := source.Revoke(t.Context(), clientv3.LeaseID(lease.ID))
+	if err == nil && shouldCompact {
+		_, err = source.Compact(t.Context(), revoked.Header.Revision)
+	}
 	testsupport.RequireNoError(t, err)
 	s.runTransition(replication.ForcedRollback, protocol.Source, replication.ModeAsync)
-	if elapsed := time.Since(start); elapsed < time.Duration(lease.TTL)*time.Second {
-		t.Errorf("the source serves without the lease %v after its grant, expected at least %d s", elapsed, lease.TTL)
+	return time.Since(start)
+}
+
+func TestTakeoverOutlastsALeaseThatTheSourceHasRevoked(t *testing.T) {
+	const ttl = 5 * time.Second
+	if elapsed := measureTakeover(t, ttl, false); elapsed < ttl {
+		t.Errorf("the source serves without the lease %v after its grant, expected at least %v", elapsed, ttl)
 	}
+}
+
+func TestTakeoverOutlastsALeaseWhoseRevocationIsCompacted(t *testing.T) {
+	const ttl = 20 * time.Second
+	elapsed := measureTakeover(t, ttl, true)
+	testsupport.ExpectFailure(t, "bug-paused-standby-revokes-live-leases", elapsed < ttl,
+		"the source serves without the lease %v after its grant, expected at least %v", elapsed, ttl)
 }
 
 func TestTakeoverRevertsAMisplacedReplay(t *testing.T) {

@@ -238,8 +238,10 @@ func (s State) planPreparation(level replication.Preparation) (*Step, error) {
 	switch epoch := s.Epoch; {
 	case epoch.Mode < ModeAsync:
 		return nil, s.refuse("sync mode without a standby")
+	case epoch.Mode == ModeAsync && level == replication.PreparationHandover:
+		return newStep(s, WorkCheckMembers, ModeSync), nil // Writes need not wait for a handover that would fail.
 	case epoch.Mode == ModeAsync:
-		return newStep(s, WorkCheckMembers, ModeSync), nil
+		return newStep(s, WorkNone, ModeSync), nil
 	}
 	// Each write of the key makes the gateways repeat their calls in progress, so one step does all that is left.
 	step := newStep(s, WorkNone, s.Epoch.Mode)
