@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,6 +34,9 @@ type Director struct {
 	renewedNumber atomic.Uint64
 	// idleMembers is indexed by side.
 	idleMembers [2]idleMembers
+	// idleTerms holds by address the latest raftTerm during which a member was idle, unless sharedIdleTerms does.
+	idleTerms       sync.Map
+	sharedIdleTerms *sync.Map
 }
 
 type generationWait struct {

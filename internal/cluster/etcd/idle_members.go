@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,18 +22,20 @@ const memberCheckInterval = 250 * time.Millisecond
 var ErrMemberStopped = errors.New("the member refuses connections")
 
 // raftTerm names one term. A restore starts the numbers again.
-type raftTerm struct{ clusterID, seed, number uint64 }
+type raftTerm struct{ migration, clusterID, seed, number uint64 }
 
 func getRaftTerm(state protocol.State) raftTerm {
-	return raftTerm{state.ClusterID, uint64(state.Epoch.Seed), state.Term}
+	return raftTerm{uint64(state.Migration), state.ClusterID, uint64(state.Epoch.Seed), state.Term}
 }
+
+// processIdleTerms is the Director.sharedIdleTerms of every Adapter. An orchestrator that becomes the leader thus has
+// the proofs that it has collected as a follower.
+var processIdleTerms sync.Map
 
 // idleMembers is what a director knows about the members of one cluster.
 type idleMembers struct {
 	mutex sync.Mutex
-	// terms holds by address the latest term during which a member was idle.
-	terms map[string]raftTerm
-	// provenTerm is the latest during which all were.
+	// provenTerm is the latest during which all were idle.
 	provenTerm raftTerm
 	// obstacle is the last result of CheckMembers.
 	obstacle string
@@ -92,12 +95,9 @@ func (d *Director) proveMembersIdle(ctx context.Context, side protocol.Side, ter
 	if err != nil {
 		return fmt.Errorf("list the members of the %s: %w", side, err)
 	}
-	known := &d.idleMembers[side]
+	idleTerms := cmp.Or(d.sharedIdleTerms, &d.idleTerms)
 	for _, address := range addresses {
-		known.mutex.Lock()
-		isProven := known.terms[address] == term
-		known.mutex.Unlock()
-		if isProven {
+		if known, _ := idleTerms.Load(address); known == term {
 			continue
 		}
 		if err := checkIdle(ctx, d.Clusters[side], address); err != nil {
@@ -105,12 +105,7 @@ func (d *Director) proveMembersIdle(ctx context.Context, side protocol.Side, ter
 				"remove it with etcdctl member remove", address, side, err)
 			continue
 		}
-		known.mutex.Lock()
-		if known.terms == nil {
-			known.terms = map[string]raftTerm{}
-		}
-		known.terms[address] = term
-		known.mutex.Unlock()
+		idleTerms.Store(address, term)
 	}
 	return failure
 }
