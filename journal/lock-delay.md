@@ -49,3 +49,33 @@ The simulation found a healthy copy quarantined (seed 422). A restart now stores
 
 A site whose other cluster is dead cannot finish a rolling upgrade, and that is just when an override is needed. At feature version 3 the new field
 would have been ignored without a word. So the takeover's log entry also carries the upgrade. A node of v0.2.0 refuses such an entry and exits, which costs a restart but no lock.
+
+## Plain puts and waiting candidates
+
+The first design left a lock of a plain put and a later read uncovered, for the sake of service registrations. From
+feature version 5 the delay refuses every put with a lease. A server cannot tell the two apart: both put a leased key
+and may then list its prefix.
+
+| `--longest-ttl 15s`, three real nodes, one run each | Second holder after the first | A leased put waits |
+|---|---|---|
+| Only transactions are refused | 4.3 s, within the first one's TTL | 0.01 s |
+| Every leased put is refused | 32.4 s | 29.1 s |
+
+We chose the outage over the second holder. To keep it short, state the true `--longest-ttl`, and grant no lease that is
+much longer than the others.
+
+A waiter of clientv3 looks for an older key with one range: the last by create revision, below its own. No contender can
+join during the delay, so whoever sends that range has lost its key, and gets the compacted error. Holding the read
+until the delay ends would only postpone the false victory. Ending connections does nothing, because clientv3 repeats
+reads and resumes watches. A waiter that is away for the whole delay has outlived its lease, as on etcd.
+
+## Changing the delay
+
+| Option for a corrected, longer TTL | Verdict |
+|---|---|
+| A command that extends the delay | It needs a new apply rule, which a site with a dead cluster may not reach, and leaves a lock that was granted too early. |
+| Infer the covered TTL from the time of the last revision bump | A clock step would make it too long. |
+| Repeat the takeover if the TTL exceeds the recorded one | Built. It works at version 4, and revokes those locks. |
+
+Nothing shortens a delay. A lease without keys in this copy may hold a lock in the lost history, and its holder may
+trust it for the whole TTL.

@@ -47,7 +47,7 @@ const (
 	// CodeOverloaded means that the node shed this copy of the request; see Error.RetryAfter. An earlier copy may still
 	// take effect.
 	CodeOverloaded
-	// CodeLockDelay refuses a transaction that puts a key with a lease, for a time after a restore; see
+	// CodeLockDelay refuses a write that puts a key with a lease, for a time after a restore; see
 	// Error.RetryAfter.
 	CodeLockDelay
 )

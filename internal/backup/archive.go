@@ -56,6 +56,8 @@ type Archive struct {
 	reader *snapshot.Reader
 	leases []replication.Lease
 	gaps   []replication.Gap
+	// featureVersion is that of the cluster, or 0 if it is unknown.
+	featureVersion version.Number
 	// incompleteRevision is that of replication.RestoreRecord.
 	incompleteRevision kv.Revision
 	// events is ordered by key, and then as in the file.
@@ -145,7 +147,7 @@ func (a *Archive) readMetadata() error {
 		return newInvalidError("its metadata has the compaction revision %d, the lease clock %d and the time %d",
 			header.Compaction, header.LeaseClock, metadata.UnixMicroseconds)
 	}
-	a.header, a.Compaction = *header, header.Compaction
+	a.header, a.Compaction, a.featureVersion = *header, header.Compaction, metadata.FeatureVersion
 	a.Cluster, a.Keyspace, a.Epoch = metadata.Cluster, header.Control.Link.Keyspace, header.Control.Configuration.Epoch
 	if metadata.UnixMicroseconds != 0 {
 		a.TakenAt = time.UnixMicro(metadata.UnixMicroseconds).UTC()

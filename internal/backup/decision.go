@@ -92,7 +92,9 @@ func decideRestore(a *Archive, options *Options, seen observation) (*decision, e
 		parity = 1
 	}
 	highestEpoch, highestRevision := a.Epoch, kv.Revision(0)
+	var topologyVersion uint64
 	for _, report := range reports {
+		topologyVersion = max(topologyVersion, report.Control.GetHighestTopologyVersion())
 		highestEpoch = max(highestEpoch, report.Control.Configuration.Epoch, report.Control.LaterEpoch)
 		highestRevision = max(highestRevision, report.Revision)
 	}
@@ -105,6 +107,7 @@ func decideRestore(a *Archive, options *Options, seen observation) (*decision, e
 			a.header.Control.Link.SeedID),
 		record: replication.RestoreRecord{
 			UnixMicroseconds: now.UnixMicro(), BackupRevision: a.Revision, IsImport: options.IsImport,
+			TopologyVersion: topologyVersion,
 		},
 	}
 	if !takenAt.IsZero() {
@@ -124,15 +127,17 @@ func decideRestore(a *Archive, options *Options, seen observation) (*decision, e
 	return chosen, err
 }
 
-// getBumpOrigin returns the takenAt of getBump. A stated time that is too early would move the revisions ahead of the
-// clock, where no later restore outranks them, so it counts only if nothing else can date the backup's revision.
+// getBumpOrigin returns the takenAt of getBump. A time that is too early would move the revisions ahead of the clock,
+// where no later restore outranks them. So a stated time counts only if nothing else can date the backup's revision,
+// and so does a recorded one that precedes the backup's own last revision bump.
 func getBumpOrigin(a *Archive, stated, now time.Time) time.Time {
 	isRecorded := !a.TakenAt.IsZero() && !a.TakenAt.After(now)
+	isPlausible := isRecorded && a.TakenAt.UnixMicro() >= int64(a.header.Control.Lineage.GetCurrent().ID)
 	switch {
+	case !isPlausible && a.Revision <= kv.Revision(now.UnixMicro()):
+		return time.Time{}
 	case isRecorded && stated.Before(a.TakenAt):
 		return a.TakenAt
-	case !isRecorded && a.Revision <= kv.Revision(now.UnixMicro()):
-		return time.Time{}
 	}
 	return stated
 }

@@ -54,10 +54,12 @@ func newImage(a *Archive, chosen *decision) (*image, error) {
 		Parent: cmp.Or(a.certain.DroppedBranch, a.certain.Lineage.GetCurrent().ID),
 		Base:   a.certain.Position, BaseDigest: a.certain.Digest, HasBaseDigest: true,
 	}
+	// A higher version than the cluster had would stop its older gateways and bridges.
+	featureVersion := min(max(state.BackupFeatureVersion, a.featureVersion), version.Current)
 	i.header = replication.Header{
 		Control: replication.Control{
-			Phase: replication.PhaseReady, Configuration: chosen.configuration, FeatureVersion: version.Current,
-			Restore: chosen.record,
+			Phase: replication.PhaseReady, Configuration: chosen.configuration,
+			FeatureVersion: featureVersion, Restore: chosen.record,
 			Link:    replication.Link{SeedID: chosen.seedID, Keyspace: chosen.keyspace},
 			Routes:  previous.Control.Routes.Reset(name, epoch), Lineage: a.certain.Lineage.With(branch),
 			LockDelayEnd: previous.Control.LockDelayEnd,

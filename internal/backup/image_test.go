@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/snapshot"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/kv"
@@ -127,6 +128,22 @@ func TestSnapshotOfAClusterWithABumpedRevisionIsImported(t *testing.T) {
 	imported := loadMachine(t, "../base/snapshot/testdata/etcd-3.7-bumped.db", Options{IsImport: true})
 	if actual, err := listKeys(imported, 0); actual != "after@1000000003 before@2 " {
 		t.Errorf("keys are %q with error %v, expected one from either side of the bump", actual, err)
+	}
+}
+
+// A command, a gateway or a bridge of the previous release refuses a version above 4.
+func TestBackupNeedsFeatureVersion4AndItsRestoreRaisesNoVersion(t *testing.T) {
+	for _, original := range []version.Number{version.Version4, version.Current} {
+		machine := state.NewPrimary("old")
+		machine.Apply(&state.Command{Upgrade: &state.Upgrade{Version: original}})
+		path := saveMachine(t, machine)
+		a, err := Open(path)
+		testsupport.RequireNoError(t, err)
+		a.Close()
+		restored := loadMachine(t, path, Options{}).GetView(state.PeerState{}).Control.FeatureVersion
+		if saved := a.header.Control.FeatureVersion; saved != version.Version4 || restored != original {
+			t.Errorf("from feature version %d, the backup has %d and its restore %d", original, saved, restored)
+		}
 	}
 }
 

@@ -114,3 +114,22 @@ func TestRestoreWithEveryClockBehindOutranksAReportedRevision(t *testing.T) {
 		t.Errorf("the decision is %+v with error %v, expected a revision above %d", chosen, err, reported)
 	}
 }
+
+func TestSlowClockAtTheBackupDoesNotMoveARestoreAheadOfTheClock(t *testing.T) {
+	bumpedAt := testTime.Add(-time.Minute)
+	a := &Archive{Summary: Summary{Revision: kv.Revision(bumpedAt.UnixMicro()) + 9, TakenAt: testTime.Add(-time.Hour)}}
+	a.header.Control.Lineage = replication.Lineage{{ID: replication.BranchID(bumpedAt.UnixMicro())}}
+	chosen, err := decideRestore(a, &Options{}, newObservation(testTime))
+	if err != nil || chosen.bump != kv.Revision(testTime.UnixMicro()) {
+		t.Errorf("the decision is %+v with error %v, expected a bump to %d", chosen, err, testTime.UnixMicro())
+	}
+}
+
+func TestRestoreRecordsTheHighestTopologyVersion(t *testing.T) {
+	a := &Archive{}
+	a.header.Control.Topology.Version = 1 << 40
+	chosen, err := decideRestore(a, &Options{}, newObservation(testTime))
+	if err != nil || chosen.record.TopologyVersion != 1<<40 {
+		t.Errorf("the decision is %+v with error %v, expected the backup's topology version", chosen, err)
+	}
+}

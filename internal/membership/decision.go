@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/consensus"
@@ -210,6 +211,18 @@ func (o observation) describeResult(members replication.Membership, steps []repl
 	return result
 }
 
+// getMedianTime returns the median of the clocks of the nodes that answer.
+func (o observation) getMedianTime() time.Time {
+	clocks := []int64{o.current.UnixMicroseconds}
+	for _, node := range o.nodes {
+		if node.IsRecent() && node.Status.Node != o.current.Node {
+			clocks = append(clocks, node.Status.UnixMicroseconds)
+		}
+	}
+	slices.Sort(clocks)
+	return time.UnixMicro(clocks[len(clocks)/2])
+}
+
 // getNextTopology returns the cluster's topology with its voters as its nodes, or nil if it has those.
 // Its version is a Unix time, as with the orchestrator, so that it outranks one that a restore has lost.
 func (o observation) getNextTopology() *kv.Topology {
@@ -222,7 +235,7 @@ func (o observation) getNextTopology() *kv.Topology {
 		return nil
 	}
 	topology.IsNodesOnly = topology.IsNodesOnly || topology.Version == 0
-	topology.Version = max(topology.Version+1, uint64(max(status.UnixMicroseconds, 0)/1e6))
+	topology.Version = max(status.Control.GetHighestTopologyVersion()+1, uint64(max(o.getMedianTime().Unix(), 0)))
 	topology.Keyspace = status.Control.Link.Keyspace
 	topology.Clusters = slices.Clone(topology.Clusters)
 	own := kv.ClusterTopology{Name: status.Cluster, Protocol: status.Version, Nodes: nodes}

@@ -110,3 +110,15 @@ func TestTopologyListsTheVotersAndKeepsTheRest(t *testing.T) {
 		t.Error("a current topology is published again")
 	}
 }
+
+func TestTopologyVersionIgnoresOneWrongClock(t *testing.T) {
+	o := newObservation(replication.NodeVoter, replication.NodeVoter, replication.NodeVoter)
+	o.current.Membership.IsChanged = true
+	for _, node := range o.nodes {
+		node.Status.UnixMicroseconds = 1000e6
+	}
+	o.current.UnixMicroseconds = 9000e6
+	if version := o.getNextTopology().Version; version != 1000 {
+		t.Errorf("the topology has version %d, expected 1000", version)
+	}
+}

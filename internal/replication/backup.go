@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -41,6 +42,8 @@ type BackupMetadata struct {
 	// UnixMicroseconds is the node's clock when it captured the state, or 0 if that is unknown.
 	UnixMicroseconds int64  `field:"2"`
 	Header           Header `field:"3"`
+	// FeatureVersion is the cluster's, or 0 from a release before v0.4.0. Header has the one that a reader needs.
+	FeatureVersion version.Number `field:"4"`
 }
 
 // RestoreRequest has one field set.
@@ -67,6 +70,13 @@ type RestoreRecord struct {
 	IsImport bool `field:"4" json:"is_import,omitempty"`
 	// IncompleteRevision, unless 0, is the imported compaction revision, whose deletes etcd may have discarded.
 	IncompleteRevision kv.Revision `field:"5" json:"incomplete_revision,omitempty"`
+	// TopologyVersion is the highest that the site was known to have had. Running clients may still hold it.
+	TopologyVersion uint64 `field:"6" json:"-"`
+}
+
+// GetHighestTopologyVersion returns the version that the next topology must exceed.
+func (c *Control) GetHighestTopologyVersion() uint64 {
+	return max(c.Topology.Version, c.Restore.TopologyVersion)
 }
 
 // UnfinishedRestoreAdvice is the rest of a sentence whose subject is a cluster for which IsRestoring is true.

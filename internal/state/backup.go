@@ -5,6 +5,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/snapshot"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state/mvcc"
 	"github.com/zorvanne/cutover/kv"
@@ -13,14 +14,18 @@ import (
 // BackupFormat encodes the replication.BackupMetadata and the replication.Lease values in a backup of either version.
 const BackupFormat = codec.V2
 
+// BackupFeatureVersion is all that the contents of a backup need, so an older command still reads the file.
+const BackupFeatureVersion = version.Version4
+
 // eventsPerPause is about a millisecond of work, or a few with large values.
 const eventsPerPause = 256
 
 // WriteBackup writes the image to output as an etcd snapshot, without the recorded replies. It completes the Header
 // of metadata. It returns an error of pause, which it calls between short pieces of work.
 func (i *Image) WriteBackup(output io.Writer, metadata replication.BackupMetadata, pause func() error) error {
-	metadata.Header = i.Header
+	metadata.Header, metadata.FeatureVersion = i.Header, i.Header.Control.FeatureVersion
 	header := &metadata.Header
+	header.Control.FeatureVersion = min(header.Control.FeatureVersion, BackupFeatureVersion)
 	header.HistoryLowerBound = max(header.HistoryLowerBound, header.Compaction-1)
 	base, err := i.keys.ListVersions(header.HistoryLowerBound, pause)
 	if err != nil {

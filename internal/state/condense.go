@@ -51,7 +51,7 @@ func (m *Machine) executeOp(
 			return found && (expected == nil || id != expected.ID || stored.GrantID == expected.GrantID)
 		}
 	}
-	if op.Txn != nil {
+	if op.Txn != nil || m.control.GetFeatureVersion() >= version.Version5 {
 		environment.LeasedPutRefusal = m.checkLockDelay()
 	}
 	sizeBefore := m.keys.GetPutBytes()

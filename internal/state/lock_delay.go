@@ -24,13 +24,14 @@ func (m *Machine) endLeasesOfLostHistory(longestTTL time.Duration) {
 	m.emit(&replication.Change{LockDelayEnd: max(end, m.control.LockDelayEnd)})
 }
 
-// checkLockDelay returns the error of a transaction that would put a key with a lease, or nil.
+// checkLockDelay returns the error of a write that would put a key with a lease, or nil. A plain put can be a lock
+// too, together with a later read.
 func (m *Machine) checkLockDelay() error {
 	if m.control.LockDelayEnd == 0 {
 		return nil
 	}
 	remaining := m.control.GetRemainingLockDelay(m.leases.GetClock())
-	err := kv.NewError(kv.CodeLockDelay, "a transaction may not put a key with a lease for another %v: "+
+	err := kv.NewError(kv.CodeLockDelay, "no key may be put with a lease for another %v: "+
 		"the cluster has lost writes, and a lock may still have a holder from that history",
 		remaining.Round(time.Second/10))
 	err.RetryAfter = remaining

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/state/lease"
@@ -39,7 +40,7 @@ func TestLossyTakeoverEndsEveryLeaseAndDelaysLocks(t *testing.T) {
 	s.target.advanceLeaseClock(replication.GetLockDelay(longestTTL))
 	s.target.restart()
 	s.target.requireApply(s.newGrant())
-	s.target.requireApply(s.newWrite(kv.Request{Op: newLeasedPut("service")}))
+	requireCode(t, s.target.Apply(new(s.newWrite(kv.Request{Op: newLeasedPut("lock")}))), kv.CodeLockDelay)
 	s.target.requireApply(s.newWrite(kv.Request{
 		Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{s.newPut("a", "1").Request.Op}}},
 	}))
@@ -50,6 +51,17 @@ func TestLossyTakeoverEndsEveryLeaseAndDelaysLocks(t *testing.T) {
 	s.target.requireApply(s.newLockRequest())
 	// The client was told that the request had no effect, so a late copy must have none either.
 	requireCode(t, s.target.Apply(&refused), kv.CodeLockDelay)
+}
+
+func TestLockDelayAdmitsAPlainPutAtFeatureVersion4(t *testing.T) {
+	s := newTestSite(t)
+	s.source.requireApply(state.Command{
+		Upgrade: &state.Upgrade{Version: version.Version4, SeedID: s.source.getView().Control.Link.SeedID},
+	})
+	s.takeOver(s.source, time.Minute)
+	s.source.requireApply(s.newGrant())
+	requireCode(t, s.source.Apply(new(s.newLockRequest())), kv.CodeLockDelay)
+	s.source.requireApply(s.newWrite(kv.Request{Op: newLeasedPut("service")}))
 }
 
 func TestShorterLockDelayDoesNotEndAnEarlierOne(t *testing.T) {

@@ -152,7 +152,9 @@ func (n *Node) writeBackup(ctx context.Context, output io.Writer) error {
 	defer image.Release()
 	pace := &backupPace{ctx: ctx, output: output, getShare: n.getCopyShare, sliceStart: time.Now()}
 	buffered := bufio.NewWriterSize(pace, replication.PageBytes)
-	metadata := replication.BackupMetadata{Cluster: n.config.Cluster, UnixMicroseconds: capturedAt.UnixMicro()}
+	// A restore adds the backup's age to its revision, so one wrong clock must not date it.
+	takenAt := n.raft.GetMedianTime().Add(-time.Since(capturedAt))
+	metadata := replication.BackupMetadata{Cluster: n.config.Cluster, UnixMicroseconds: takenAt.UnixMicro()}
 	if err := image.WriteBackup(buffered, metadata, pace.pause); err != nil {
 		return err
 	}

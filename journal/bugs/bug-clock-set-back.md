@@ -23,3 +23,7 @@ In general, restore one backup twice with the same clock and no other party. The
 **Test.** `simulation` TestRestoreWithAClockThatWasSetBackReusesNoRevision; `state` TestJumpWithAClockThatWasSetBack. It was not run on real processes.
 `knownissues` TestSecondRestoreWithAnEarlierClockReusesNoRevision shows what remains, and is expected to fail.
 So is `simulation` TestKnownIssueEarlierClockReusesRevisionsAtFeatureVersion2.
+
+**Later.** `cutover restore` also exceeds every revision that a running party reports, and no longer trusts too early a
+backup time; see [bug-early-backup-time-lowers-revisions.md](bug-early-backup-time-lowers-revisions.md). The argument
+above still holds without such a party.

@@ -58,3 +58,10 @@ A stock client's lock acquisition that is in flight during a restart of a quorum
 `TestLockIsNotAcquiredAtAnUncertainRevision`. `TestRetryIsNotAcknowledgedAtAnUncertainRevision` shows the rest, and is expected to fail.
 
 The script `uncommitted-write-keeps-revision.sh` shows what remains, and is expected to fail.
+
+## Two more ideas, rejected on paper
+
+| Idea | Why it fails |
+|---|---|
+| Fail every compare with an uncertain revision | In cases 1 and 2 the key really has that revision, so no compare-and-swap of it could ever succeed. |
+| Put each uncertain key again after the bump | Watches get a change that no client made, and the create revision, which is the token, stays. |

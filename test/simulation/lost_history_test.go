@@ -112,6 +112,18 @@ func (s *site) waitForLockHolder() {
 	}
 }
 
+func TestCorrectedOverrideGivesNoLockTwoHolders(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.loseLockGrant()
+		for _, ttl := range []time.Duration{600 * time.Millisecond, longestTTL} {
+			s.requireStep(core.Step{
+				Action: core.ActionRecover, Primary: s.target.Name, Destroyed: s.source.Name, LongestTTL: ttl,
+			})
+		}
+		s.waitForLockHolder()
+	})
+}
+
 func TestLossyTakeoverGivesNoLockTwoHolders(t *testing.T) {
 	runSequence(t, func(s *site) {
 		s.loseLockGrant()

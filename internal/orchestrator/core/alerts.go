@@ -139,6 +139,9 @@ func (c *observedCluster) describeDatabaseSize() string {
 }
 
 func (f *observedStatus) checkPlan() *refusal {
+	if failed := f.checkKeyspacePin(); failed != nil {
+		return failed
+	}
 	running := f.orchestrator.Orchestration
 	if running == nil {
 		return nil

@@ -19,7 +19,8 @@ func (t *tick) sendTopology() {
 	// Any restart of the primary may be a restore, and begins a branch.
 	branchTime := uint64(time.UnixMicro(int64(t.primary.latest.Control.Lineage.GetCurrent().ID)).Unix())
 	if !isStored || planned.Version < branchTime {
-		planned.Version = max(planned.Version+1, uint64(max(0, t.now.Unix())), branchTime)
+		highest := max(planned.Version, t.primary.latest.Control.GetHighestTopologyVersion())
+		planned.Version = max(highest+1, uint64(max(0, t.medianTime.Unix())), branchTime)
 	}
 	for _, cluster := range []*observedCluster{t.source, t.target} {
 		control := &cluster.latest.Control

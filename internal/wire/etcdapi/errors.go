@@ -48,7 +48,7 @@ var errUnknownMembers = status.Error(codes.FailedPrecondition,
 type lockDelayError string
 
 func (e lockDelayError) Error() string {
-	return "cutover: " + string(e) + "; the transaction had no effect"
+	return "cutover: " + string(e) + "; the request had no effect"
 }
 
 // GRPCStatus is called by package status.

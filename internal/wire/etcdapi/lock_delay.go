@@ -12,7 +12,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// lockDelayInterval separates two attempts of a transaction that the lock delay refuses.
+// lockDelayInterval separates two attempts of a write that the lock delay refuses.
 const lockDelayInterval = time.Second
 
 // sendAfterLockDelay sends request, and repeats it while the lock delay after a restore refuses it, so that a stock
