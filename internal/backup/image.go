@@ -60,8 +60,8 @@ func newImage(a *Archive, chosen *decision) (*image, error) {
 		Control: replication.Control{
 			Phase: replication.PhaseReady, Configuration: chosen.configuration,
 			FeatureVersion: featureVersion, Restore: chosen.record,
-			Link:    replication.Link{SeedID: chosen.seedID, Keyspace: chosen.keyspace},
-			Routes:  previous.Control.Routes.Reset(name, epoch), Lineage: a.certain.Lineage.With(branch),
+			Link:   replication.Link{SeedID: chosen.seedID, Keyspace: chosen.keyspace},
+			Routes: previous.Control.Routes.Reset(name, epoch), Lineage: a.certain.Lineage.With(branch),
 			LockDelayEnd: previous.Control.LockDelayEnd,
 		},
 		Position: replication.Position{Sequence: a.certain.Position.Sequence + 1}, LeaseClock: previous.LeaseClock,
