@@ -70,4 +70,4 @@ transaction otherwise stops the cursor, by storing a negative revision. A bridge
 ## Evidence
 
 The simulation pauses the standby's leader 844 times in its 720 seeds, and reverts 17 replays. It does not pause a cluster whose
-handover has been decided. MUTATION_FIGURES
+handover has been decided.
