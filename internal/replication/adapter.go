@@ -56,6 +56,8 @@ type AdapterStatus struct {
 	IsReverted bool `field:"8" json:"is_reverted,omitempty"`
 	// LacksUsableID is true unless a migration from this cluster may begin with the plan's migration id.
 	LacksUsableID bool `field:"9" json:"lacks_usable_id,omitempty"`
+	// ForeignGateway names a gateway that runs with another migration id than the plan's, or is empty.
+	ForeignGateway string `field:"11" json:"foreign_gateway,omitempty"`
 	// GatewayProblem says why the gateways could not serve from this cluster, or is empty.
 	GatewayProblem string `field:"4" json:"gateway_problem,omitempty"`
 	// Obstacle says what would delay this cluster, as a standby, from becoming the primary, or is empty.

@@ -13,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -95,4 +96,18 @@ func TestInitGivesOneIDToEachMigration(t *testing.T) {
 	}
 	requireInit(s.planned.Migration, "nothing changed")
 	s.runCommand("seed")
+	s.runCommand("cancel")
+
+	// The gateway keeps running with the first id.
+	requireInit(0, "a new migration")
+	_, nextID, _ := strings.Cut(s.runCommand("init"), "migration: ")
+	var migrationID uint64
+	_, _ = fmt.Sscan(strings.Split(nextID, `"`)[0], &migrationID)
+	requireInit(migrationID, "nothing changed")
+	if output, err := s.tryCommand("seed"); err == nil || !strings.Contains(output, "restart it with this plan") {
+		t.Errorf("a seed beside a gateway with the earlier id printed %q, expected a refusal", output)
+	}
+	s.Select(0, testbed.RoleGateway, testbed.RoleBridge).Kill()()
+	s.Select(0, testbed.RoleTarget).Kill() // It belongs to the first migration.
+	testsupport.WaitUntil(t, waitTimeout, "the preflight passes with the restarted gateway", s.passesPreflight)
 }

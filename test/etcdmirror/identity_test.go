@@ -3,6 +3,7 @@ package etcdmirror
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -37,6 +38,12 @@ func runScript(t *testing.T, script func(scriptedRun)) {
 	}
 }
 
+// reportFailure has the form of a violation, which package mutation looks for. The script continues.
+func (r scriptedRun) reportFailure(format string, arguments ...any) {
+	r.t.Helper()
+	r.t.Errorf("at %v: %s", r.now, fmt.Sprintf(format, arguments...))
+}
+
 // runSteps restores the standby whenever a step asks for that.
 func (r scriptedRun) runSteps(steps ...core.Step) {
 	r.t.Helper()
@@ -45,7 +52,7 @@ func (r scriptedRun) runSteps(steps ...core.Step) {
 	r.startLoop(ctx, r.followInstruction)
 	for _, step := range steps {
 		if !r.runStep(step, stepTimeout) {
-			r.t.Errorf("%s has failed: %s", step, r.lastMessage)
+			r.reportFailure("%s has failed: %s", step, r.lastMessage)
 		}
 	}
 	cancel()
@@ -59,7 +66,7 @@ func (r scriptedRun) send(gateway *etcd.Gateway, operation *pb.RequestOp) (*pb.T
 func (r scriptedRun) putKey(key, value string, leaseID int64) {
 	r.t.Helper()
 	if _, err := r.send(r.gateways[0].Gateway, newPut(key, value, leaseID)); err != nil {
-		r.t.Errorf("the put of %s has failed: %v", key, err)
+		r.reportFailure("the put of %s has failed: %v", key, err)
 	}
 	r.sleep(200 * time.Millisecond)
 }
@@ -69,7 +76,7 @@ func (r scriptedRun) grantLease(gateway *etcd.Gateway, ttl int64) int64 {
 	ctx := context.WithValue(r.withTimeout(r.ctx, requestTimeout), grantCallKey{}, &grantCall{})
 	lease, err := gateway.Grant(ctx, protocol.Lease{TTL: ttl})
 	if err != nil {
-		r.t.Errorf("the grant has failed: %v", err)
+		r.reportFailure("the grant has failed: %v", err)
 	}
 	return lease.ID
 }
@@ -84,7 +91,7 @@ func (r scriptedRun) requireValue(key, expected string) {
 			actual = string(response.Responses[0].GetResponseRange().Kvs[0].Value)
 		}
 		if err != nil || actual != expected {
-			r.t.Errorf("gateway %d has read %s as %q with error %v, expected %q", index, key, actual, err, expected)
+			r.reportFailure("gateway %d has read %s as %q with error %v, expected %q", index, key, actual, err, expected)
 		}
 	}
 }
@@ -93,7 +100,7 @@ func (r scriptedRun) requireNoService(gateway *etcd.Gateway) {
 	r.t.Helper()
 	for _, operation := range []*pb.RequestOp{newPut("refused", "value", 0), newRange("key", "")} {
 		if response, err := r.send(gateway, operation); err == nil {
-			r.t.Errorf("the gateway has answered %v with %v, expected no answer", operation, response)
+			r.reportFailure("the gateway has answered %v with %v, expected no answer", operation, response)
 		}
 	}
 }
@@ -153,7 +160,7 @@ func TestRunningGatewayWritesNothingToAnotherSource(t *testing.T) {
 		r.clusters[protocol.Source].model = other
 		r.requireNoService(r.gateways[0].Gateway)
 		if other.getRevision() != revision {
-			t.Errorf("the other cluster has the revision %d, expected %d", other.getRevision(), revision)
+			r.reportFailure("the other cluster has the revision %d, expected %d", other.getRevision(), revision)
 		}
 	})
 }
@@ -171,7 +178,7 @@ func TestGatewayIgnoresTheTargetOfAnotherMigration(t *testing.T) {
 		r.sleep(time.Second)
 		revision := earlier.getRevision()
 		if _, err := r.send(gateway, newPut("key", "current", 0)); err != nil || earlier.getRevision() != revision {
-			t.Errorf("the put returned %v and took the target from revision %d to %d, expected it on the source", err,
+			r.reportFailure("the put returned %v and took the target from revision %d to %d, expected it on the source", err,
 				revision, earlier.getRevision())
 		}
 	})
@@ -198,7 +205,7 @@ func TestProcessesOfAnEarlierMigrationStopAtTheNextSeed(t *testing.T) {
 		bridge := &etcd.Bridge{Site: earlierSite, ReportError: func(protocol.Side, error) {}}
 		r.startTask(func() { bridge.MaintainLeases(r.ctx, protocol.Target) })
 		if _, err := r.send(gateway, newPut("key", "before", 0)); err != nil {
-			t.Errorf("the earlier gateway has failed before the seed: %v", err)
+			r.reportFailure("the earlier gateway has failed before the seed: %v", err)
 		}
 
 		r.runSteps(seedStep)
@@ -227,7 +234,7 @@ func TestSeedNeedsANewMigrationID(t *testing.T) {
 				revision := test.source.getRevision()
 				if r.runStep(seedStep, stepTimeout) || !strings.Contains(r.lastMessage, test.expected) ||
 					test.source.getRevision() != revision {
-					t.Errorf("the seed has ended with %q at revision %d, expected %q at %d", r.lastMessage,
+					r.reportFailure("the seed has ended with %q at revision %d, expected %q at %d", r.lastMessage,
 						test.source.getRevision(), test.expected, revision)
 				}
 			})
@@ -239,19 +246,19 @@ func TestInitReusesOnlyAnUnusedID(t *testing.T) {
 	runScript(t, func(r scriptedRun) {
 		site := r.getOtherSite(0, false)
 		if id, err := site.CreateIdentity(r.ctx, migrationID+1); id != migrationID || err != nil {
-			t.Errorf("a repeated init returned %d and %v, expected %d", id, err, migrationID)
+			r.reportFailure("a repeated init returned %d and %v, expected %d", id, err, migrationID)
 		}
 		r.runSteps(seedStep)
 		if _, err := site.CreateIdentity(r.ctx, migrationID+1); !errors.Is(err, protocol.ErrRefused) {
-			t.Errorf("an init during the migration returned %v, expected a refusal", err)
+			r.reportFailure("an init during the migration returned %v, expected a refusal", err)
 		}
 		r.runSteps(promoteStep)
 		if err := site.CheckTargetIsNoPrimary(r.ctx); !errors.Is(err, protocol.ErrRefused) {
-			t.Errorf("the check of a promoted target returned %v, expected a refusal", err)
+			r.reportFailure("the check of a promoted target returned %v, expected a refusal", err)
 		}
 		r.runSteps(core.Step{Action: core.ActionRetire})
 		if id, err := r.getOtherSite(0, true).CreateIdentity(r.ctx, migrationID+1); id != migrationID+1 || err != nil {
-			t.Errorf("an init of the retired target returned %d and %v, expected a new id", id, err)
+			r.reportFailure("an init of the retired target returned %d and %v, expected a new id", id, err)
 		}
 	})
 }
@@ -266,7 +273,7 @@ func TestStartingGatewayWritesNothingToAFormerPrimary(t *testing.T) {
 		r.restartGateways()
 		r.putKey("key", "value", 0)
 		if actual := r.clusters[protocol.Target].getRevision(); actual != revision {
-			t.Errorf("the former primary is at revision %d, expected %d", actual, revision)
+			r.reportFailure("the former primary is at revision %d, expected %d", actual, revision)
 		}
 	})
 }

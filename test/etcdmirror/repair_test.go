@@ -6,6 +6,8 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // deleteFromKey is "etcdctl del --from-key" on a member of side.
@@ -36,7 +38,7 @@ func TestDirectDeleteOnThePrimaryStopsNoGateway(t *testing.T) {
 					if r.getPrimary() != primary {
 						// The repair was too late for the orchestrator, so the delete is a stray write.
 						if strays := r.leader.monitor.DescribeCluster(primary).Adapter.Strays; len(strays.Keys) != 1 {
-							t.Errorf("the former primary has the strays %+v, expected the deleted key", strays)
+							r.reportFailure("the former primary has the strays %+v, expected the deleted key", strays)
 						}
 						return
 					}
@@ -44,7 +46,7 @@ func TestDirectDeleteOnThePrimaryStopsNoGateway(t *testing.T) {
 					r.requireValue("lock", "holder")
 					ttls, err := r.gateways[0].Renew(r.withTimeout(r.ctx, requestTimeout), []int64{liveID, endedID})
 					if err != nil || ttls[0] != longTTL || ttls[1] != 0 {
-						t.Errorf("the renewal returned %v and %v, expected [%d 0]", ttls, err, longTTL)
+						r.reportFailure("the renewal returned %v and %v, expected [%d 0]", ttls, err, longTTL)
 					}
 					if len(steps) < 3 {
 						r.runSteps(seedStep, promoteStep)
@@ -64,7 +66,7 @@ func TestDirectDeleteRightAfterAPromoteQuarantinesNoSource(t *testing.T) {
 		r.sleep(5 * time.Second)
 		r.requireValue("tmp", "")
 		if strays := r.leader.monitor.DescribeCluster(protocol.Source).Adapter.Strays; strays.First != 0 {
-			t.Errorf("the source has the strays %+v, expected none", strays)
+			r.reportFailure("the source has the strays %+v, expected none", strays)
 		}
 	})
 }
@@ -84,7 +86,7 @@ func TestDirectDeleteOnAClusterThatIsNoPrimaryIsQuarantined(t *testing.T) {
 				r.sleep(3 * time.Second)
 				strays := r.leader.monitor.DescribeCluster(protocol.Target).Adapter.Strays
 				if int64(strays.First) != revision || int64(strays.Last) != revision {
-					t.Errorf("the target has the strays %+v, expected revision %d", strays, revision)
+					r.reportFailure("the target has the strays %+v, expected revision %d", strays, revision)
 				}
 				r.requireValue("tmp", "value")
 				r.discardStrays(protocol.Target, strays)
@@ -107,7 +109,55 @@ func TestDelayedRepairRestoresNoEarlierEpoch(t *testing.T) {
 		r.runSteps(seedStep, promoteStep)
 		r.deleteFromKey(protocol.Source, "tmp")
 		if response, _ := r.clusters[protocol.Source].executeTxn(delayed); response.Succeeded {
-			t.Error("the delayed repair has made the standby a primary")
+			r.reportFailure("the delayed repair has made the standby a primary")
 		}
 	})
+}
+
+func TestWritesToAnEmptiedSourceAreQuarantined(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep, promoteStep)
+		r.clusters[protocol.Source].model = newModel()
+		_, _ = r.clusters[protocol.Source].executeTxn(newTxn(newPut("direct", "value", 0)))
+		r.sleep(5 * time.Second)
+		strays := r.leader.monitor.DescribeCluster(protocol.Source).Adapter.Strays
+		if strays.First != 2 {
+			r.reportFailure("the source has the strays %+v, expected revision 2", strays)
+		}
+		r.discardStrays(protocol.Source, strays)
+		r.runSteps(seedStep)
+	})
+}
+
+// The repair gives the target a cursor at its seal, which the source has never reached.
+func TestRepairOfASealedTargetIsNoWitnessAgainstATakeover(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep, promoteStep)
+		r.pauseProcesses(r.bridges, time.Minute)
+		target := r.clusters[protocol.Target]
+		for range 10 {
+			_, _ = target.executeTxn(newTxn(newPut("direct", "value", 0)))
+		}
+		state := target.getState(protocol.Target)
+		draining := state
+		draining.Epoch.Mode = protocol.ModeDraining
+		seal, _ := draining.PlanTransition(replication.Transition{Kind: replication.Rollback, From: 3,
+			To: replication.Configuration{Epoch: 4, Mode: replication.ModeAsync}})
+		seal.Previous = state
+		_, _ = target.executeTxn(seal.NewRequest())
+		r.deleteFromKey(protocol.Target, "tmp")
+		r.sleep(10 * time.Second)
+		r.putKey("key", "value", 0)
+	})
+}
+
+func TestDeleteThatIsCompactedBeforeItsRepairStopsTheGateways(t *testing.T) {
+	var err error
+	runScript(t, func(r scriptedRun) {
+		source := r.clusters[protocol.Source]
+		r.deleteFromKey(protocol.Source, allKeys)
+		_ = source.compactHistory(source.getRevision())
+		_, err = r.send(r.gateways[0].Gateway, newPut("key", "value", 0))
+	})
+	testsupport.ExpectFailure(t, "bug-compacted-delete-stops-gateways", err != nil, "the put has failed: %v", err)
 }

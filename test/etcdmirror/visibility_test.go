@@ -26,13 +26,13 @@ func TestWatchContinuesOnAGatewayThatHasMissedASeed(t *testing.T) {
 		r.followInstruction()
 		r.sleep(5 * time.Second)
 		if mode := r.getRecord().Transition.To.Mode; mode != replication.ModeSync {
-			t.Errorf("the site is in mode %s, expected sync", mode)
+			r.reportFailure("the site is in mode %s, expected sync", mode)
 		}
 		isolated.cutUntil = [2]time.Duration{}
 		r.putKey("key", "third", 0)
 		r.sleep(2 * time.Second)
 		if expected := r.clusters[protocol.Target].getRevision(); delivered != expected {
-			t.Errorf("the watch has delivered revision %d, expected %d", delivered, expected)
+			r.reportFailure("the watch has delivered revision %d, expected %d", delivered, expected)
 		}
 	})
 }

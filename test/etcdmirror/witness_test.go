@@ -64,7 +64,7 @@ func TestRevertedPrimaryServesNothing(t *testing.T) {
 					r.requireNoService(r.gateways[1].Gateway)
 					isRestoreAlert := func(alert core.Alert) bool { return alert.Kind == core.AlertRestoreNeeded }
 					if alerts := r.getSiteStatus().Alerts; !slices.ContainsFunc(alerts, isRestoreAlert) {
-						t.Errorf("the status has the alerts %+v, expected %s", alerts, core.AlertRestoreNeeded)
+						r.reportFailure("the status has the alerts %+v, expected %s", alerts, core.AlertRestoreNeeded)
 					}
 					r.revertCluster(protocol.Source, current, 0)
 					r.requireValue("key", "value")

@@ -42,7 +42,8 @@ func (a *Adapter) pollGateway(ctx context.Context, address string) {
 			server.gateway = status
 			server.recordCertificate(answering.AuthInfo)
 			server.view.Status = &replication.Status{
-				Node: status.Name, Serving: status.ContactAge[status.Epoch.Primary] <= maxGatewayContactAge,
+				Node:               status.Name,
+				Serving:            !status.RefusesPrimary && status.ContactAge[status.Epoch.Primary] <= maxGatewayContactAge,
 				FailedRequestCount: status.FailedRequestCount, UnmanagedHosts: status.Hosts,
 			}
 		})
@@ -65,6 +66,11 @@ func (a *Adapter) addGatewayReports(status *replication.Status, side protocol.Si
 	for _, address := range a.site.ListGateways() {
 		if a.getView(address).IsRecent() {
 			gateways = append(gateways, a.servers[address].gateway)
+		}
+	}
+	for _, gateway := range gateways {
+		if uint64(gateway.Migration) != a.site.Migration {
+			status.Adapter.ForeignGateway = gateway.Name
 		}
 	}
 	AddGatewayReports(status, side, gateways)

@@ -198,7 +198,7 @@ func (b *Bridge) MaintainLeases(ctx context.Context, standby protocol.Side) {
 	b.repeatTask(ctx, standby, renewalInterval, func() error {
 		state, err := b.ReadState(ctx, standby, 0)
 		if err != nil || state.Epoch.Number == 0 || state.IsReverted {
-			return err // The cluster is no standby of this migration.
+			return cmp.Or(err, state.CheckOwn()) // The cluster is no standby of this migration.
 		}
 		if state.IsPrimary() {
 			return b.advanceCleanup(ctx, state)

@@ -65,8 +65,7 @@ func (g *Gateway) verifySide(ctx context.Context, state protocol.State, failureC
 	g.mutex.Unlock()
 	witness, err := other.state.GetWitness(), error(nil)
 	if state.CanServe() && !hasEpoch {
-		// A former primary keeps its sync epoch, and could release nothing without its standby anyway.
-		if !other.isPolled || state.Epoch.IsSync() && other.state.Cursor.Link != state.Epoch.Link {
+		if !other.isPolled || !hasStandby(state, other.state) {
 			return
 		}
 		if other.state.Epoch.Tenure == state.Epoch.Tenure {
@@ -82,9 +81,15 @@ func (g *Gateway) verifySide(ctx context.Context, state protocol.State, failureC
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.sides[side].verifiedCount = failureCount
-	if !g.hasEpoch && state.CanServe() && (!state.Epoch.IsSync() || other.state.Cursor.Link == state.Epoch.Link) {
+	if !g.hasEpoch && state.CanServe() && hasStandby(state, other.state) {
 		g.epoch, g.hasEpoch = protocol.InheritEpoch(side, state.Epoch), true
 	}
+}
+
+// hasStandby is false for a primary in sync mode whose link the other cluster does not show. It may be a former
+// primary, which keeps its epoch, and it could release nothing anyway.
+func hasStandby(state, other protocol.State) bool {
+	return !state.Epoch.IsSync() || other.Cursor.Link == state.Epoch.Link
 }
 
 // getWitness needs g.mutex.

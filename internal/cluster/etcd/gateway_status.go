@@ -21,6 +21,10 @@ const (
 // GatewayStatus describes a gateway. It travels as JSON.
 type GatewayStatus struct {
 	Name string
+	// Migration is that of the gateway's plan.
+	Migration protocol.MigrationID `json:",omitempty"`
+	// RefusesPrimary is true if the cluster that Epoch names is foreign or reverted.
+	RefusesPrimary bool `json:",omitempty"`
 	// Epoch is the one that the gateway follows.
 	Epoch protocol.Epoch
 	// ContactAge is indexed by protocol.Side. It is the time since a member last answered a linearizable read, or

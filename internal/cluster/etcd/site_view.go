@@ -83,8 +83,10 @@ func (v *siteView) findLoss(side protocol.Side) (_ replication.Phase, isLost boo
 	switch {
 	case state.Revision == 0 || !other.IsPrimary() || state.Epoch.Number > epoch.Number:
 		return 0, false
+	case state.Epoch.Number == 0 && (state.Revision == 1 || !state.LacksKeys):
+		return replication.PhaseEmpty, true // It holds nothing of this migration.
 	case state.Epoch.Number == 0:
-		return replication.PhaseEmpty, true
+		return replication.PhaseFenced, true // Its writes may have followed the loss of its data or its reserved keys.
 	case state.Epoch.Link != epoch.Link:
 		// A read of the former primary may precede the seal that the other cluster has replayed.
 		isBeforeSeal := state.IsPrimary() && epoch.Link == epoch.Tenure && epoch.HasLink()

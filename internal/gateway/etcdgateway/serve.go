@@ -164,6 +164,7 @@ func (s *Server) GetStatus() etcd.GatewayStatus {
 	var connections replication.Status
 	s.connections.FillStatus(&connections)
 	return etcd.GatewayStatus{Name: s.config.Own.Name, Epoch: s.site.GetEpoch(), Hosts: connections.UnmanagedHosts,
+		Migration: s.config.Migration, RefusesPrimary: s.site.GetProblem() != nil,
 		ContactAge:         [2]time.Duration{s.site.clients[0].GetContactAge(), s.site.clients[1].GetContactAge()},
 		FailedRequestCount: s.service.failedCount.Load(), WriteLatency: s.service.writes.getLongest(time.Now())}
 }

@@ -1,21 +1,27 @@
 package core
 
 import (
-	"cmp"
-
 	"github.com/zorvanne/cutover/internal/base/codec"
 )
 
 // checkMigrationID fails before a migration from etcd, unless the plan has an id that init has made for it.
 func (f *observedSite) checkMigrationID() *refusal {
-	if !f.isStandalone() || f.isRetired() || !f.source.latest.Adapter.LacksUsableID {
-		return f.checkPrimaryHasHistory()
-	}
-	if f.site.Migration == 0 {
+	switch source, lost := f.source.latest.Adapter, f.checkPrimaryHasHistory(); {
+	case !f.isStandalone() || f.isRetired():
+		return lost
+	case source.LacksUsableID && f.site.Migration == 0:
 		return refusePermanently(commandInit, "the plan has no migration id for site %s", f.site.Name)
+	case lost != nil:
+		return lost
+	case source.LacksUsableID:
+		return refusePermanently(commandInit, "migration id %d was made for an earlier migration or another cluster",
+			f.site.Migration)
+	case source.ForeignGateway != "":
+		return refusePermanently("restart it with this plan",
+			"gateway %q runs without migration id %d, so it would stop serving at the seed", source.ForeignGateway,
+			f.site.Migration)
 	}
-	return cmp.Or(f.checkPrimaryHasHistory(), refusePermanently(commandInit,
-		"migration id %d was made for an earlier migration or another cluster", f.site.Migration))
+	return nil
 }
 
 // checkPrimaryHasHistory fails if the gateways refuse the cluster that should be the primary of a migration from etcd.

@@ -58,11 +58,13 @@ func (r Revision) GetLastEvent() *mvccpb.Event {
 }
 
 // MustHold reports whether the cluster of s has to hold all that witness knows. A former primary need not, if the
-// source has taken over without it. Without a migration id, only the keyspace shows that witness is of this site.
+// source has taken over without it, and a takeover drops what was never visible. Without a migration id, only the
+// keyspace shows that witness is of this site.
 func (s State) MustHold(witness Witness) bool {
 	isDeposed := s.Side == Target && s.Epoch.IsSync() && witness.Epoch.Primary == Source &&
 		witness.Epoch.Number > s.Epoch.Number
-	return s.CanServe() && !isDeposed && (s.Migration != 0 || s.Epoch.Keyspace == witness.Epoch.Keyspace)
+	return s.CanServe() && !isDeposed && s.Epoch.Tenure <= witness.Epoch.Tenure &&
+		(s.Migration != 0 || s.Epoch.Keyspace == witness.Epoch.Keyspace)
 }
 
 // IsBehind reports whether the epoch or the revision of s proves that the cluster is reverted.
