@@ -65,8 +65,9 @@ func Run(ctx context.Context, config Config) {
 		group.Go(func() { d.from.Run(ctx) })
 		group.Go(func() { d.repeatTask(ctx, "mirror", d.mirrorChanges) })
 		group.Go(func() { d.repeatTask(ctx, "seed", d.advanceSeed) })
-		group.Go(func() { d.fenceOutdatedPrimaries(ctx) })
 	}
+	listClusters := func() []*cluster.Client { return []*cluster.Client{config.Source, config.Target} }
+	group.Go(func() { cluster.FenceOutdatedPrimaries(ctx, listClusters, config.Logger) })
 	group.Wait()
 }
 
@@ -86,51 +87,6 @@ func (d *direction) repeatTask(
 			d.logger.Warn(name+" interrupted", "error", err)
 		}
 	}
-}
-
-// fenceOutdatedPrimaries stops a primary of an earlier epoch, such as one that was restored from before the migration.
-// No orchestrator may be left to do so.
-func (d *direction) fenceOutdatedPrimaries(ctx context.Context) {
-	for wakeup.Sleep(ctx, idleInterval) {
-		if fence := findFence(d.from.GetView(), d.to.GetView()); fence != nil {
-			// The next round repeats a command that failed.
-			err := d.execute(ctx, fence)
-			d.logger.Debug("sent a fence", "epoch", fence.Fence.Configuration.Epoch, "error", err)
-		}
-	}
-}
-
-// findFence returns the fence for to, or nil. Any node of from can give the proof. An old status may predate a restore
-// of the whole site, so it counts only while from is unresponsive, and only against a primary that would resume
-// unaided.
-func findFence(from, to cluster.View) *replication.Command {
-	isUnresponsive := isClusterUnresponsive(from)
-	for _, status := range to.GetRecent() {
-		acceptsOldStatus := isUnresponsive && status.Control.Configuration.Mode == replication.ModeStandalone
-		for _, witness := range from.Nodes {
-			if witness.Status == nil || !witness.IsRecent() && !acceptsOldStatus || status.Recovering ||
-				status.Leader == "" {
-				continue
-			}
-			if fence := replication.GetFence(witness.Status, status); fence != nil {
-				return fence
-			}
-		}
-	}
-	return nil
-}
-
-// isClusterUnresponsive reports whether no node of view answers, other than a minority that has lost its disks and so
-// knows no epoch.
-func isClusterUnresponsive(view cluster.View) bool {
-	recent := view.GetRecent()
-	for _, status := range recent {
-		runningCount := max(len(recent), len(status.ConnectedPeers)+1)
-		if !status.Recovering || status.Control.Phase != replication.PhaseEmpty || runningCount > len(view.Nodes)/2 {
-			return false
-		}
-	}
-	return true
 }
 
 // getExtraPageCount sizes a call so that a link of any latency carries one page per pageInterval.

@@ -181,6 +181,12 @@ func (n *Node) loadMembers(stored storedState) (err error) {
 	if n.groupMismatch != nil && stored.group.Cluster != n.group.Cluster {
 		return n.groupMismatch
 	}
+	if highestID := max(stored.identity.Owner, nodeID(stored.vote)); stored.group == (raftGroup{}) &&
+		int(highestID) > members.getTableSize() {
+		// A release before v0.2.0 recorded no group.
+		n.groupMismatch = fmt.Errorf("%w: its cluster has at least %d members, but the configuration has %d",
+			errOtherGroup, highestID, len(members.Peers))
+	}
 	n.savedMembersEntry = stored.members.Entry
 	if len(stored.members.Peers) > 0 {
 		if members, err = parseMembership(members.getPeer(members.self).Name, stored.members); err != nil {

@@ -473,3 +473,20 @@ func TestStoppedNodeStoresItsCommitIndex(t *testing.T) {
 		t.Errorf("the stored commit index is %d, expected at least %d", storedIndex, commitIndex)
 	}
 }
+
+func TestDirectoryWithoutAGroupIsRefusedUnderTooFewPeers(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.writeAndStop()
+	c.saveUnversionedIdentity(2)
+	logger := slog.New(slog.DiscardHandler)
+	store, err := OpenDisk(t.Context(), c.format, c.nodes[2].directory, logger)
+	testsupport.RequireNoError(t, err)
+	defer store.Close()
+	if _, err := Open(Config{
+		Cluster: c.name, Node: c.peers[2].Name, Peers: c.peers[2:], Listener: c.nodes[2].listener,
+		Dial: c.newDialer(c.nodes[2]), Disk: store, Machine: &listMachine{}, Logger: logger,
+	}); !errors.Is(err, errOtherGroup) {
+		t.Errorf("Open returned %v, expected errOtherGroup", err)
+	}
+}

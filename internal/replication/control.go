@@ -47,6 +47,8 @@ type Member struct {
 	Relays []string `field:"2" json:"relays"`
 	// Instance is the only one that may act under Name in this link, or 0 if the link names none.
 	Instance InstanceID `field:"3" json:"instance,omitempty"`
+	// FirstInstance, unless 0, is the source's Instance in the earliest link. It is set from feature version 5.
+	FirstInstance InstanceID `field:"4" json:"first_instance,omitempty"`
 }
 
 // InstanceID tells apart clusters with one name. A cluster draws it when it forms, and its backups keep it.

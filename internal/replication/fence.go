@@ -12,7 +12,7 @@ func (s *Status) IsOutdatedBy(other *Status) bool {
 	// A backup of release v0.1.0 has no keyspace id, so it may not get the one that the site has now.
 	// Only the first member, the source, can have one. A target that no seed has reached may be given any keyspace.
 	isSource := len(link.Members) > 0 && link.Members[0].Name == s.Cluster && s.Instance != 0 &&
-		link.Members[0].Instance == s.Instance
+		(link.Members[0].Instance == s.Instance || link.Members[0].FirstInstance == s.Instance)
 	isSameSite := s.Control.Link.Keyspace == link.Keyspace || isSource
 	return s.CanWriteAlone() && isSameSite && s.Control.Configuration.Epoch < other.Control.Configuration.Epoch
 }
@@ -26,4 +26,30 @@ func GetFence(from, to *Status) *Command {
 	fence := to.Control.NewFence()
 	fence.LaterEpoch = from.Control.Configuration.Epoch
 	return &Command{Fence: fence}
+}
+
+// Witness remembers how far one cluster has come as a primary, in a process that cannot store that.
+type Witness struct{ watermark Watermark }
+
+// ObserveStatus returns the command that fences a standalone primary which has restarted without a change that an
+// earlier status showed, or else nil. status may be that of a lagging node, but not of one that is recovering.
+func (w *Witness) ObserveStatus(status *Status) *Command {
+	control, seen := &status.Control, w.watermark
+	if !control.ClaimsAuthority(status.Cluster) {
+		return nil
+	}
+	if control.Link.Keyspace != seen.Keyspace || control.Configuration.Epoch > seen.Epoch {
+		// A later epoch may have accepted a loss.
+		seen = Watermark{Keyspace: control.Link.Keyspace, Epoch: control.Configuration.Epoch}
+	}
+	// Each restart begins a branch with a later id. A lagging node may show an earlier restart.
+	hasRestarted := control.Lineage.GetCurrent().ID > seen.Branch
+	if !hasRestarted || !seen.IsMissedBy(status) {
+		w.watermark = seen.RaiseTo(status)
+		return nil
+	}
+	if control.Configuration.Mode != ModeStandalone {
+		return nil // It waits for the orchestrator or its standby.
+	}
+	return &Command{Fence: control.NewFence()}
 }

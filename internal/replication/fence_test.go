@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/test/testsupport"
+	"github.com/zorvanne/cutover/kv"
 )
 
 func TestAnyLaterEpochFencesAnEarlierPrimary(t *testing.T) {
@@ -42,17 +42,55 @@ func TestAnyLaterEpochFencesAnEarlierPrimary(t *testing.T) {
 	}
 }
 
-// The source was instance 5 in its v0.1.0 backup, lost its disks, and was seeded as instance 6. See
-// journal/bugs/bug-reseeded-source-not-fenced.md.
-func TestKnownIssueBridgeMissesABackupOfAnEarlierInstance(t *testing.T) {
+// The source was instance 5 in its v0.1.0 backup, lost its disks, and was seeded as instance 6.
+func TestBackupOfTheSourcesFirstInstanceIsFenced(t *testing.T) {
 	target := &replication.Status{Cluster: "new", Control: replication.Control{
 		Phase: replication.PhaseReady, Configuration: replication.Configuration{Epoch: 6, Primary: "new"},
-		Link: replication.Link{Keyspace: 7, Members: []replication.Member{{Name: "old", Instance: 6}, {Name: "new"}}},
+		Link: replication.Link{
+			Keyspace: 7, Members: []replication.Member{{Name: "old", Instance: 6, FirstInstance: 5}, {Name: "new"}},
+		},
 	}}
 	backup := &replication.Status{Cluster: "old", Instance: 5, Control: replication.Control{
 		Phase: replication.PhaseReady, Link: replication.Link{Keyspace: 8},
 		Configuration: replication.Configuration{Epoch: 1, Primary: "old"},
 	}}
-	testsupport.ExpectFailure(t, "bug-reseeded-source-not-fenced", replication.GetFence(target, backup) == nil,
-		"a bridge does not fence the backup")
+	if replication.GetFence(target, backup) == nil {
+		t.Error("GetFence returned nil for the backup")
+	}
+}
+
+func TestWitnessFencesOnlyARestartThatHasLostChanges(t *testing.T) {
+	at := func(sequence int) replication.Position {
+		return replication.Position{Sequence: replication.Sequence(sequence), Revision: kv.Revision(sequence)}
+	}
+	// newStatus describes a primary that has restarted at the sequence base, in the branch id.
+	newStatus := func(epoch replication.Epoch, id replication.BranchID, base int, isResumed bool) *replication.Status {
+		status := &replication.Status{Cluster: "old", Control: replication.Control{
+			Phase: replication.PhaseReady, Link: replication.Link{Keyspace: 7},
+			Configuration: replication.Configuration{Epoch: epoch, Primary: "old"},
+			Lineage:       replication.Lineage{{ID: id, Base: at(base)}},
+		}}
+		status.Position = replication.Position{Sequence: at(base + 5).Sequence, Revision: kv.Revision(id)}
+		status.Visible = status.Position
+		if !isResumed {
+			status.Control.Restart = replication.Restart{ID: 1, Position: at(base)}
+		}
+		return status
+	}
+	for name, test := range map[string]struct {
+		status   *replication.Status
+		isFenced bool
+	}{
+		"reverted":                      {newStatus(1, 2000, 12, false), true},
+		"reverted, and already resumed": {newStatus(1, 2000, 12, true), true},
+		"restarted at the end":          {newStatus(1, 2000, 1000, false), false},
+		"lagging in the last restart":   {newStatus(1, 1000, 10, false), false},
+		"overridden":                    {newStatus(2, 2000, 12, true), false},
+	} {
+		var witness replication.Witness
+		witness.ObserveStatus(newStatus(1, 1000, 10, true))
+		if fence := witness.ObserveStatus(test.status); (fence != nil) != test.isFenced {
+			t.Errorf("%s: the fence is %+v, expected one: %t", name, fence, test.isFenced)
+		}
+	}
 }

@@ -53,6 +53,7 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 		"Confirm":       bindCall((*client).Confirm, nil), "GetStatus": bindCall((*client).GetStatus, nil),
 		"Execute": bindCall((*client).Execute, nil), "ReadChanges": bindCall((*client).ReadChanges, nil),
 		"Init":         bindCall((*client).Execute, &replication.Command{Init: &replication.InitCommand{Keyspace: 1}}),
+		"Fence":        bindCall((*client).Execute, &replication.Command{Fence: &replication.FenceCommand{}}),
 		"ApplyChanges": bindCall((*client).ApplyChanges, nil), "Acknowledge": bindCall((*client).Acknowledge, nil),
 		"ReadSeed": bindCall((*client).ReadSeed, nil), "StageSeed": bindCall((*client).StageSeed, nil),
 		"Scan":       bindCall((*client).Scan, nil),
@@ -60,12 +61,12 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 	}
 	permitted := map[string]string{
 		"client/east/app": "session",
-		"gateway/east/g1": "GetStatus ReadBackup session",
+		"gateway/east/g1": "Fence GetStatus ReadBackup session",
 		"node/east/old":   "Confirm Forward ForwardWrites GetStatus session",
-		"orchestrator":    "Execute GetStatus Scan",
+		"orchestrator":    "Execute Fence GetStatus Scan",
 		"operator/alice":  "GetStatus Init ReadBackup Restore",
 		"monitor/alerts":  "GetStatus",
-		"bridge/east/b1": "Acknowledge ApplyChanges Confirm Execute Forward ForwardWrites GetStatus Init " +
+		"bridge/east/b1": "Acknowledge ApplyChanges Confirm Execute Fence Forward ForwardWrites GetStatus Init " +
 			"ReadBackup ReadChanges ReadSeed Restore Scan StageSeed session",
 	}
 	runForFormats(t, func(t *testing.T, format codec.Format) {
@@ -88,6 +89,8 @@ func TestEachRoleReachesOnlyItsMethods(t *testing.T) {
 					Endpoint: mockEndpoint{func(_ context.Context, method string, request any) (any, error) {
 						if command, isCommand := request.(*replication.Command); isCommand && command.Init != nil {
 							method = "Init"
+						} else if isCommand && command.Fence != nil {
+							method = "Fence"
 						}
 						mutex.Lock()
 						defer mutex.Unlock()

@@ -86,7 +86,7 @@ var mutations = []mutation{
 		"replication.MatchFingerprints(own, own)", discarded},
 	{"restart of the orchestrator", "orchestrator/core/state.go", "site.Record.IsUnverified = true", "",
 		discarded + "|stale reply|undecided or differs"},
-	{"watermark", "orchestrator/core/watermark.go", "return end.Sequence < expected.Sequence ||",
+	{"watermark", "replication/watermark.go", "return end.Sequence < expected.Sequence ||",
 		"return false && end.Sequence < expected.Sequence && ", discarded + "|status named the override"},
 	{"watermark ends at an override", "orchestrator/core/watermark.go", " || next.Transition.LongestTTL > 0", "",
 		"no progress"},

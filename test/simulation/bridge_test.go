@@ -24,6 +24,8 @@ type bridge struct {
 type direction struct {
 	*bridge
 	from, to *observer
+	// witness observes to.
+	witness replication.Witness
 	// mirrorSerial identifies the running mirror. Its read is given up at readDeadline.
 	mirrorSerial int
 	readDeadline time.Duration
@@ -37,11 +39,17 @@ func newBridge(s *site) *bridge {
 	b.directions = [2]*direction{{bridge: b, from: source, to: target}, {bridge: b, from: target, to: source}}
 	s.runEvery(bridgeInterval, func() {
 		if b.down {
+			b.clearWitnesses()
 			return
 		}
 		source.poll()
 		target.poll()
 		for _, d := range b.directions {
+			if to := d.to.getLeader(); to != nil && !to.Recovering {
+				if fence := d.witness.ObserveStatus(to); fence != nil {
+					d.execute(fence)
+				}
+			}
 			if from, to := d.from.getLeader(), d.to.getLeader(); from != nil && to != nil {
 				d.startMirror(from, to)
 				d.advanceSeed(from, to)
@@ -52,6 +60,12 @@ func newBridge(s *site) *bridge {
 		}
 	})
 	return b
+}
+
+func (b *bridge) clearWitnesses() {
+	for _, d := range b.directions {
+		d.witness = replication.Witness{}
+	}
 }
 
 // callNode runs serve on n, unless the link of n's cluster is cut.

@@ -170,6 +170,7 @@ func TestClientsDropAGatewayThatARestoreHasForgotten(t *testing.T) {
 		s.orchestrator.kill()
 		s.replaceDisks(s.source, old)
 		s.orchestrator.replaceLog("wiped", core.State{})
+		s.orchestrator.forgetWatermark()
 		s.restorePower()
 		s.RunFor(5 * time.Second)
 		s.replacePlanGateways(oldGateways)

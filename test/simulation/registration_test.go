@@ -74,3 +74,16 @@ func TestCancelEndsTheRegistration(t *testing.T) {
 		})
 	}
 }
+
+func TestBridgeFencesARevertedStandalonePrimary(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.requireSteps(core.ActionRun, core.ActionRetire)
+		old := s.saveDisks(s.target)
+		s.target.hidden = true
+		s.replaceDisks(s.target, old)
+		s.target.restartAll()
+		s.requireNoWrite(5 * time.Second)
+		s.target.hidden = false
+		s.requireOverride(s.target)
+	})
+}

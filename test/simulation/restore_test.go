@@ -178,8 +178,13 @@ func (s *site) requireOverride(c *cluster) {
 	s.requireStep(core.Step{Action: core.ActionRecover, Primary: c.Name, LongestTTL: longestTTL})
 }
 
-// forgetWatermark makes it as if the lost writes had followed the orchestrator's last observation.
+// forgetWatermark makes it as if the lost writes had followed the last observation of the orchestrator and the bridges.
 func (o *orchestrator) forgetWatermark() {
+	for _, b := range o.bridges {
+		b.clearWitnesses()
+		b.directions[0].from.forget()
+		b.directions[0].to.forget()
+	}
 	if site, isKnown := o.state.Sites[siteName]; isKnown {
 		site.Watermark = core.Watermark{}
 		o.state.Sites, o.logSerial = map[string]core.SiteState{siteName: site}, o.logSerial+1

@@ -1,6 +1,9 @@
 package core
 
 import (
+	"cmp"
+
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -83,6 +86,10 @@ func (t *tick) sendTransition() {
 func (f *observedSite) listMembers() []replication.Member {
 	source := replication.Member{Name: f.source.Name, Instance: f.record.Instances[RoleSource]}
 	target := replication.Member{Name: f.target.Name, Instance: f.record.Instances[RoleTarget]}
+	if control := &f.primary.latest.Control; control.GetFeatureVersion() >= version.Version5 {
+		previous := control.Link.GetMember(source.Name)
+		source.FirstInstance = cmp.Or(previous.FirstInstance, previous.Instance)
+	}
 	for _, bridge := range f.site.Bridges {
 		source.Relays = append(source.Relays, bridge.SourceRelay)
 		target.Relays = append(target.Relays, bridge.TargetRelay)

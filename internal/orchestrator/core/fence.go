@@ -6,6 +6,11 @@ import (
 
 // fenceOutdatedClusters sends the fences that need no comparison of the clusters.
 func (t *tick) fenceOutdatedClusters() {
+	// A directory of release v0.1.0 gets another keyspace id, and is known only by the instance in the target's link.
+	if fence := replication.GetFence(t.target.latest, t.source.latest); fence != nil &&
+		t.isForeign(t.source, t.source.latest) && t.holdsCopy(t.target, t.target.latest) {
+		t.executeCommand(&t.fenceSenders[RoleSource], 0, repeatInterval, t.source, *fence)
+	}
 	for _, cluster := range []*observedCluster{t.source, t.target} {
 		hasLeftSite := cluster == t.source && t.isSourceUnawareOfRetire() || t.precedesRestore(cluster)
 		if !hasLeftSite && !t.predatesMigration(cluster) && !t.isReplacedAsyncPrimary(cluster) {

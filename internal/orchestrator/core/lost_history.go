@@ -14,7 +14,7 @@ func (f *observedSite) describeMissedWatermark(cluster *observedCluster, status 
 	if !f.lacksWatermark(status) {
 		return ""
 	}
-	end, hasForked := f.watermark.findFork(status)
+	end, hasForked := f.watermark.FindFork(status)
 	if !hasForked {
 		end = status.GetCopy().History.Position
 	}

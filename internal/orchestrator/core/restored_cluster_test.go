@@ -206,3 +206,22 @@ func TestRestoreWithANewKeyspaceIsReconciledBesideAnEmptyCluster(t *testing.T) {
 		}
 	}
 }
+
+// A directory of release v0.1.0 has no keyspace id, and gets a new one.
+func TestFirstInstanceOfAReseededSourceIsFenced(t *testing.T) {
+	s := newSimulation(t, 1)
+	backup := *s.source
+	s.runSteps("run")
+	for range 2 {
+		s.source.eraseDisks()
+		s.source.instance++
+		s.runUntil("the source is reattached", func() bool {
+			return s.source.control.Configuration.Mode == replication.ModeSync
+		})
+		s.runFor(time.Second)
+	}
+	s.runSteps("retire")
+	*s.source = backup
+	s.source.control.Link.Keyspace = s.target.control.Link.Keyspace + 1
+	s.runUntil("the source is fenced", func() bool { return s.source.control.Phase == replication.PhaseFenced })
+}

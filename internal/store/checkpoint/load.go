@@ -18,6 +18,12 @@ func Load(store *disk.Store, name kv.ClusterName, root disk.Root) (*state.Machin
 	if err != nil {
 		return nil, err
 	}
+	// A directory from before release v0.2.0 names its cluster nowhere else.
+	if control := &decoded.Header.Control; control.HoldsCopy() && control.Configuration.Primary != name &&
+		control.Link.GetMember(name).Name == "" {
+		return nil, fmt.Errorf("the data is not that of cluster %q: its primary is %q, and its link has %d other "+
+			"members; correct --cluster", name, control.Configuration.Primary, len(control.Link.Members))
+	}
 	loader := state.NewLoader(name, &decoded.Header, decoded.Local)
 	var group errgroup.Group
 	group.SetLimit(2 * runtime.GOMAXPROCS(0))

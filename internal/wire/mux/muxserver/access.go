@@ -15,8 +15,9 @@ import (
 // gateway's clients, may call everything. Which roles may connect at all is up to the listener:
 // a node reaches only relays, and the gateways to which it forwards its clients.
 var permittedMethods = map[security.Role][]mux.Method{
-	security.RoleClient:  {mux.MethodDo, mux.MethodRenew},
-	security.RoleGateway: {mux.MethodDo, mux.MethodRenew, mux.MethodGetStatus, mux.MethodReadBackup},
+	security.RoleClient: {mux.MethodDo, mux.MethodRenew},
+	// executeCommand limits a gateway's commands.
+	security.RoleGateway: {mux.MethodDo, mux.MethodRenew, mux.MethodGetStatus, mux.MethodReadBackup, mux.MethodExecute},
 	security.RoleNode: {
 		mux.MethodForward, mux.MethodForwardRenew, mux.MethodForwardWrites, mux.MethodConfirm, mux.MethodDo,
 		mux.MethodRenew, mux.MethodGetStatus,

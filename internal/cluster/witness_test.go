@@ -1,26 +1,25 @@
-package bridge
+package cluster
 
 import (
 	"testing"
 	"time"
 
-	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
 func TestOldStatusFencesOnlyAStandalonePrimaryBesideAnUnresponsiveCluster(t *testing.T) {
-	newNode := func(epoch replication.Epoch, mode replication.Mode, age time.Duration) cluster.NodeView {
+	newNode := func(epoch replication.Epoch, mode replication.Mode, age time.Duration) NodeView {
 		control := replication.Control{
 			Phase:         replication.PhaseReady,
 			Configuration: replication.Configuration{Epoch: epoch, Primary: "old", Mode: mode},
 		}
-		return cluster.NodeView{Age: age, Status: &replication.Status{Cluster: "old", Leader: "n1", Control: control}}
+		return NodeView{Age: age, Status: &replication.Status{Cluster: "old", Leader: "n1", Control: control}}
 	}
 	stopped, restored := newNode(4, replication.ModeAsync, time.Minute), newNode(2, replication.ModeAsync, 0)
 	for _, mode := range []replication.Mode{replication.ModeStandalone, replication.ModeAsync} {
-		for _, witnesses := range [][]cluster.NodeView{{stopped}, {stopped, restored}} {
-			fence := findFence(cluster.View{Nodes: witnesses},
-				cluster.View{Nodes: []cluster.NodeView{newNode(2, mode, 0)}})
+		for _, witnesses := range [][]NodeView{{stopped}, {stopped, restored}} {
+			fence := findFence(View{Nodes: witnesses},
+				View{Nodes: []NodeView{newNode(2, mode, 0)}})
 			if expected := mode == replication.ModeStandalone && len(witnesses) == 1; (fence != nil) != expected {
 				t.Errorf("%s primary and %d witnesses: the fence is %+v, expected one: %t", mode, len(witnesses), fence,
 					expected)
@@ -30,18 +29,18 @@ func TestOldStatusFencesOnlyAStandalonePrimaryBesideAnUnresponsiveCluster(t *tes
 }
 
 func TestEmptiedMinorityDoesNotPreventAFence(t *testing.T) {
-	newNode := func(epoch replication.Epoch, age time.Duration) cluster.NodeView {
+	newNode := func(epoch replication.Epoch, age time.Duration) NodeView {
 		control := replication.Control{
 			Phase: replication.PhaseReady, Configuration: replication.Configuration{Epoch: epoch, Primary: "old"},
 		}
-		return cluster.NodeView{Age: age, Status: &replication.Status{Cluster: "old", Leader: "n1", Control: control}}
+		return NodeView{Age: age, Status: &replication.Status{Cluster: "old", Leader: "n1", Control: control}}
 	}
-	stopped, emptied := newNode(4, time.Minute), cluster.NodeView{Status: &replication.Status{Recovering: true}}
-	connected := cluster.NodeView{Status: &replication.Status{Recovering: true, ConnectedPeers: []string{"n2"}}}
-	for index, witnesses := range [][]cluster.NodeView{
+	stopped, emptied := newNode(4, time.Minute), NodeView{Status: &replication.Status{Recovering: true}}
+	connected := NodeView{Status: &replication.Status{Recovering: true, ConnectedPeers: []string{"n2"}}}
+	for index, witnesses := range [][]NodeView{
 		{stopped, stopped, emptied}, {stopped, emptied, emptied}, {stopped, stopped, connected},
 	} {
-		fence := findFence(cluster.View{Nodes: witnesses}, cluster.View{Nodes: []cluster.NodeView{newNode(1, 0)}})
+		fence := findFence(View{Nodes: witnesses}, View{Nodes: []NodeView{newNode(1, 0)}})
 		if expected := index == 0; (fence != nil) != expected {
 			t.Errorf("case %d: the fence is %+v, expected one: %t", index, fence, expected)
 		}
