@@ -74,7 +74,7 @@ func (c *Control) CheckVotersMayChange(cluster kv.ClusterName, membership Member
 	case membership.HasEtcdEpochKey:
 		return errors.New(
 			"it holds the reserved key of a migration from etcd, whose gateways and bridges learn of no new node; " +
-				"run cutover retire, stop the processes with that plan and delete the key (docs/migrate-etcd.md), " +
+				"run cutover retire, stop the processes with that plan and delete the keys (docs/migrate-etcd.md), " +
 				"or start a replacement under the old name and addresses")
 	case c.Phase == PhaseEmpty:
 		return errors.New("it holds no keyspace; create it again with other --peers and empty data directories")

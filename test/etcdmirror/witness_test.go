@@ -7,6 +7,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // revertCluster restarts side from a copy, on which a direct client makes directWriteCount writes at once.
@@ -103,4 +104,20 @@ func TestSourceRevertedToBeforeThePromoteIsNoSecondPrimary(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The standby is down and every gateway restarts, so nothing differs from a history without the write.
+func TestRevertWithoutAWitnessIsServed(t *testing.T) {
+	var err error
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep)
+		copied := r.clusters[protocol.Source].takeSnapshot()
+		r.clusters[protocol.Target].isDestroyed = true
+		r.putKey("key", "value", 0)
+		r.clusters[protocol.Source].isDestroyed = true
+		r.restartGateways()
+		r.revertCluster(protocol.Source, copied, 0)
+		_, err = r.send(r.gateways[0].Gateway, newRange("key", ""))
+	})
+	testsupport.ExpectFailure(t, "bug-reverted-etcd-primary-serves", err == nil, "a read has missed an acknowledged write")
 }
