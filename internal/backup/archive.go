@@ -181,7 +181,8 @@ func (a *Archive) getHistoryLowerBound() kv.Revision { return max(1, a.Compactio
 func (a *Archive) readEvents() error {
 	a.Revision, a.incompleteRevision = a.getHistoryLowerBound(), a.header.Control.Restore.IncompleteRevision
 	if a.reader.Metadata == nil && !a.reader.HasStorageVersion {
-		// Before 3.4.34 and 3.5.16 a compaction discards the deletes of its own revision. The file names no such version.
+		// Before 3.4.34 and 3.5.16 a compaction discards the deletes of its own revision.
+		// The file does not name the patch release.
 		a.incompleteRevision = a.Compaction
 	}
 	err := a.reader.ScanEvents(func(event *kv.Event, location snapshot.Location) error {

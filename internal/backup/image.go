@@ -138,7 +138,8 @@ func (i *image) dropHistory(longestTTL time.Duration) error {
 	header.Gaps = []replication.Gap{{From: lowerBound, To: lowerBound + 1}}
 	header.WriterHorizon = lowerBound
 	lockDelayEnd := lease.NewTable(header.LeaseClock).GetDeadlineAfter(replication.GetLockDelay(longestTTL))
-	header.Control.LockDelayEnd, header.Control.LockDelayTTL = max(header.Control.LockDelayEnd, lockDelayEnd), longestTTL
+	header.Control.LockDelayEnd = max(header.Control.LockDelayEnd, lockDelayEnd)
+	header.Control.LockDelayTTL = longestTTL
 	return nil
 }
 

@@ -26,7 +26,7 @@ const (
 	// witnessRecheckDelay outlasts the contact that a node reports after its own start, or after the other cluster's
 	// stop.
 	witnessRecheckDelay = time.Second
-	// maxEpochDelay covers an override that immediately follows another. The observation is too old after a longer wait.
+	// maxEpochDelay covers an override right after another. The observation is too old after a longer wait.
 	maxEpochDelay = 3 * time.Second
 )
 

@@ -59,7 +59,7 @@ func newRestoreCommand() *cobra.Command {
 empty cluster of any size and version. That cluster becomes the site's standalone primary.
 
 Every write since the backup is lost. Revisions continue above all that were assigned, and the
-history is compacted. Every lease is revoked, and locks wait for twice --longest-ttl.
+history is compacted. Every lease is revoked, and puts with a lease wait for twice --longest-ttl.
 
 It is refused unless the site's other cluster answers, is not the primary and holds nothing that
 the backup lacks, or is named in --destroyed. An interrupted restore can be repeated.
@@ -102,8 +102,8 @@ The command is your statement that nothing was written after the snapshot, and t
 will not serve again. Otherwise revisions would be reused, and a lock could have two holders:
 use "cutover restore" then. The refusals are those of that command.
 
-A watch from exactly the compaction revision gets the events that etcd had kept of it, which
-before 3.4.34 and 3.5.16 omit its deletes.`,
+After a snapshot of etcd 3.4 or 3.5, a watch from exactly the compaction revision ends as
+compacted, because etcd may have discarded the deletes of that revision.`,
 		Example: "  cutover import etcd.db --endpoints 127.0.0.1:2379 --protocol v1",
 		Args:    cobra.ExactArgs(1),
 	}

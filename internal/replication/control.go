@@ -116,7 +116,7 @@ type Control struct {
 	Comparison Comparison `field:"9" json:"comparison,omitzero"`
 	// Topology is that of the highest version that a command has carried.
 	Topology Topology `field:"40" json:"topology,omitzero"`
-	// LockDelayEnd, unless 0, is the reading of the lease clock until which a transaction may not put a key with a
+	// LockDelayEnd, unless 0, is the reading of the lease clock until which no key may be put with a
 	// lease. A history has been lost, and the holder of a lock in it may not have noticed yet.
 	LockDelayEnd LeaseTime `field:"48" json:"lock_delay_end_ns,omitempty"`
 	// LockDelayTTL, unless 0, is the longest TTL that the lock delay covers with which this epoch began. It is set from

@@ -34,7 +34,8 @@ func TestContenderFromBeforeALostHistoryDoesNotFindTheQueueEmpty(t *testing.T) {
 	readPredecessor := func() error {
 		// This is the request of waitDeletes in clientv3's package concurrency.
 		_, err := s.source.getView().Read(&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{
-			Keys: kv.Prefix("lock"), MaxCreateRevision: token, SortBy: kv.FieldCreateRevision, Descending: true, Limit: 1,
+			Keys: kv.Prefix("lock"), MaxCreateRevision: token, SortBy: kv.FieldCreateRevision, Descending: true,
+			Limit: 1,
 		}}}, nil)
 		return err
 	}

@@ -15,5 +15,8 @@ the delay refuses every put with a lease; see [lock-delay.md](../lock-delay.md).
 put waited 29 s instead of 0.01 s. TestLossyTakeoverEndsEveryLeaseAndDelaysLocks asserted that such a put succeeds,
 which a test at version 4 now does.
 
+**What remains.** A plain put is admitted while the cluster is at version 4: during a rolling upgrade, and for about a
+second after the restore of a file from stock etcd or v0.3.0. Older replicas and gateways forbid applying it earlier.
+
 **Test.** That test, `state` TestContenderFromBeforeALostHistoryDoesNotFindTheQueueEmpty, and
 TestWaitingStockCandidateDoesNotWinAfterAnOverride on real processes.

@@ -96,6 +96,8 @@ var mutations = []mutation{
 	{"lock delay of an override", "orchestrator/core/override.go",
 		"t.next.Transition.LongestTTL = step.getLongestTTL()", "t.next.Transition.LongestTTL = time.Nanosecond",
 		"two lock holders"},
+	{"repeated override", "orchestrator/core/lock_delay.go", "covered < step.getLongestTTL()", "false",
+		"two lock holders"},
 	{"lock delay", "state/lock_delay.go", "if m.control.LockDelayEnd == 0 {", "if true {", "two lock holders"},
 	{"statement of an override", "orchestrator/core/destroyed.go", `case required != "" && destroyed != required:`,
 		"case false:", "expected a refusal"},
