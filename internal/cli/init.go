@@ -75,7 +75,7 @@ func (o *initOptions) runInit(command *cobra.Command) error {
 	}
 	migration, sites, err := o.loadSites(false)
 	if err == nil && sites[0].IsEtcd() {
-		return o.initializeEtcdSite(command, sites[0])
+		return o.initializeEtcdSite(command, migration, sites[0])
 	}
 	if err == nil {
 		err = requireSources(sites...)

@@ -7,15 +7,13 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
-	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/plan"
 )
 
 // initializeEtcdSite gives the next migration from the source of site its id.
-func (o *initOptions) initializeEtcdSite(command *cobra.Command, site plan.Site) error {
-	connections, err := etcd.OpenSite(site, network.DialTCP)
+func (o *initOptions) initializeEtcdSite(command *cobra.Command, migration *plan.Plan, site plan.Site) error {
+	connections, err := openEtcdSite(command, migration, site)
 	if err != nil {
 		return err
 	}

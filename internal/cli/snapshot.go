@@ -65,17 +65,7 @@ running until this command has checked it. From then on it refuses every write.`
 				"backup --help", site.Target.Version)
 		}
 		saving := etcd.SnapshotOptions{Destroyed: kv.ClusterName(*destroyed), AcceptsOlderStandby: *acceptsOlder}
-		dial := network.DialFunc(network.DialTCP)
-		if site.Target.Version == codec.V2 {
-			credentials, err := loadOperatorCredentials(command, migration)
-			if err != nil {
-				return err
-			}
-			// Only an operator may freeze v2.
-			site.Target.Identity = ""
-			dial = certs.NewSiteDialer(credentials, dial, site)
-		}
-		connections, err := etcd.OpenSite(site, dial)
+		connections, err := openEtcdSite(command, migration, site)
 		if err != nil {
 			return err
 		}
@@ -93,6 +83,19 @@ running until this command has checked it. From then on it refuses every write.`
 		return nil
 	}
 	return command
+}
+
+// openEtcdSite reaches a v2 target with the operator's own identity, because no other may freeze it.
+func openEtcdSite(command *cobra.Command, migration *plan.Plan, site plan.Site) (*etcd.Connections, error) {
+	if site.Target.Version != codec.V2 {
+		return etcd.OpenSite(site, network.DialTCP)
+	}
+	credentials, err := loadOperatorCredentials(command, migration)
+	if err != nil {
+		return nil, err
+	}
+	site.Target.Identity = ""
+	return etcd.OpenSite(site, certs.NewSiteDialer(credentials, network.DialTCP, site))
 }
 
 // newSnapshotReport takes the operator's identity directory, or "" for plaintext.

@@ -51,7 +51,7 @@ type AdapterStatus struct {
 	HoldsCompactions bool `field:"5" json:"holds_compactions,omitempty"`
 	// IsFrozen is true if the cluster refuses every write, so that Strays is final once it is complete.
 	IsFrozen bool `field:"6" json:"is_frozen,omitempty"`
-	// IsForeign is true if the cluster lacks the plan's migration id, and IsReverted if it has restarted from older data.
+	// IsForeign is true if the cluster lacks the plan's migration id, and IsReverted if it has lost revisions.
 	IsForeign  bool `field:"7" json:"is_foreign,omitempty"`
 	IsReverted bool `field:"8" json:"is_reverted,omitempty"`
 	// LacksUsableID is true unless a migration from this cluster may begin with the plan's migration id.

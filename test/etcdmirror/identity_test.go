@@ -91,7 +91,8 @@ func (r scriptedRun) requireValue(key, expected string) {
 			actual = string(response.Responses[0].GetResponseRange().Kvs[0].Value)
 		}
 		if err != nil || actual != expected {
-			r.reportFailure("gateway %d has read %s as %q with error %v, expected %q", index, key, actual, err, expected)
+			r.reportFailure("gateway %d has read %s as %q with error %v, expected %q", index, key, actual, err,
+				expected)
 		}
 	}
 }
@@ -178,8 +179,8 @@ func TestGatewayIgnoresTheTargetOfAnotherMigration(t *testing.T) {
 		r.sleep(time.Second)
 		revision := earlier.getRevision()
 		if _, err := r.send(gateway, newPut("key", "current", 0)); err != nil || earlier.getRevision() != revision {
-			r.reportFailure("the put returned %v and took the target from revision %d to %d, expected it on the source", err,
-				revision, earlier.getRevision())
+			r.reportFailure("the put returned %v and took the target from revision %d to %d, expected it on the source",
+				err, revision, earlier.getRevision())
 		}
 	})
 }

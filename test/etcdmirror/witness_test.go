@@ -10,8 +10,9 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// revertCluster restarts side from a copy, on which a direct client makes directWriteCount writes at once.
-func (r scriptedRun) revertCluster(side protocol.Side, copied *model, directWriteCount int) {
+// revertSource restarts the source from a copy, on which a direct client makes directWriteCount writes at once.
+func (r scriptedRun) revertSource(copied *model, directWriteCount int) {
+	const side = protocol.Source
 	r.expectsRevert, r.clusters[side].isDestroyed = true, true
 	r.sleep(callTimeout + 100*time.Millisecond)
 	for range directWriteCount {
@@ -56,7 +57,7 @@ func TestRevertedPrimaryServesNothing(t *testing.T) {
 					}
 					r.clusters[protocol.Source].isDestroyed = true
 					keepOneWitness(r)
-					r.revertCluster(protocol.Source, copied, directWriteCount)
+					r.revertSource(copied, directWriteCount)
 					r.requireNoService(r.gateways[1].Gateway)
 
 					// The proof outlasts every witness.
@@ -67,7 +68,7 @@ func TestRevertedPrimaryServesNothing(t *testing.T) {
 					if alerts := r.getSiteStatus().Alerts; !slices.ContainsFunc(alerts, isRestoreAlert) {
 						r.reportFailure("the status has the alerts %+v, expected %s", alerts, core.AlertRestoreNeeded)
 					}
-					r.revertCluster(protocol.Source, current, 0)
+					r.revertSource(current, 0)
 					r.requireValue("key", "value")
 				})
 			})
@@ -95,7 +96,7 @@ func TestSourceRevertedToBeforeThePromoteIsNoSecondPrimary(t *testing.T) {
 				copied := r.clusters[protocol.Source].takeSnapshot()
 				r.runSteps(seedStep, promoteStep)
 				r.putKey("key", "value", 0)
-				r.revertCluster(protocol.Source, copied, 0)
+				r.revertSource(copied, 0)
 				r.sleep(3 * time.Second)
 				r.requireValue("key", "value")
 				r.clusters[protocol.Target].isDestroyed = true
@@ -116,8 +117,9 @@ func TestRevertWithoutAWitnessIsServed(t *testing.T) {
 		r.putKey("key", "value", 0)
 		r.clusters[protocol.Source].isDestroyed = true
 		r.restartGateways()
-		r.revertCluster(protocol.Source, copied, 0)
+		r.revertSource(copied, 0)
 		_, err = r.send(r.gateways[0].Gateway, newRange("key", ""))
 	})
-	testsupport.ExpectFailure(t, "bug-reverted-etcd-primary-serves", err == nil, "a read has missed an acknowledged write")
+	testsupport.ExpectFailure(t, "bug-reverted-etcd-primary-serves", err == nil,
+		"a read has missed an acknowledged write")
 }

@@ -41,9 +41,9 @@ func (a *Adapter) pollGateway(ctx context.Context, address string) {
 		a.recordPoll(address, err, func(server *polledServer) {
 			server.gateway = status
 			server.recordCertificate(answering.AuthInfo)
+			hasContact := status.ContactAge[status.Epoch.Primary] <= maxGatewayContactAge
 			server.view.Status = &replication.Status{
-				Node:               status.Name,
-				Serving:            !status.RefusesPrimary && status.ContactAge[status.Epoch.Primary] <= maxGatewayContactAge,
+				Node: status.Name, Serving: hasContact && !status.RefusesPrimary,
 				FailedRequestCount: status.FailedRequestCount, UnmanagedHosts: status.Hosts,
 			}
 		})

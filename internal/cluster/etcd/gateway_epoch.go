@@ -37,7 +37,7 @@ func (g *Gateway) PollEpoch(ctx context.Context, side protocol.Side) {
 
 // pollSide ignores errors, because the next poll repeats whatever has failed.
 func (g *Gateway) pollSide(ctx context.Context, side protocol.Side) {
-	state, err := g.observeState(ctx, side, 0)
+	state, _ := g.observeState(ctx, side, 0)
 	g.mutex.Lock()
 	observed := &g.sides[side]
 	if state.Revision == 0 {
@@ -48,7 +48,7 @@ func (g *Gateway) pollSide(ctx context.Context, side protocol.Side) {
 	g.mutex.Unlock()
 	switch {
 	case state.LacksKeys && !known.isSearched:
-		err = g.repairKeys(ctx, side, state.Revision)
+		err := g.repairKeys(ctx, side, state.Revision)
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		observed.isSearched = errors.Is(err, errNoEarlierKeys)

@@ -48,11 +48,12 @@ func compareKeysAbsent() *pb.Compare {
 
 // NewRepairStartRequest returns the transaction that ParseRepairStart decodes. Concurrent repairs share one repair key.
 func NewRepairStartRequest() *pb.TxnRequest {
-	return &pb.TxnRequest{Compare: []*pb.Compare{compareKeysAbsent()}, Success: []*pb.RequestOp{newNested(&pb.TxnRequest{
+	start := newNested(&pb.TxnRequest{
 		Compare: []*pb.Compare{compareModRevision(repairKey, 0)},
 		Success: []*pb.RequestOp{newPut(repairKey, nil, 0)},
 		Failure: []*pb.RequestOp{newRange(repairKey, "")},
-	})}}
+	})
+	return &pb.TxnRequest{Compare: []*pb.Compare{compareKeysAbsent()}, Success: []*pb.RequestOp{start}}
 }
 
 // ParseRepairStart returns the revision of the repair key, or 0 if the cluster has its reserved keys again.
