@@ -1,7 +1,7 @@
 package kv
 
-// LeaseOwner is a hash of a limited client's name. Its highest bit is set, and its lowest 16 bits are clear. Zero stands
-// for a client without limits, which may use every lease.
+// LeaseOwner is a hash of a limited client's name. Its highest bit is set, and its lowest 16 bits are clear. Zero
+// stands for a client without limits, which may use every lease.
 //
 // From feature version 5 the store records the owner of a lease in an even GrantID. See journal/lease-owners.md.
 type LeaseOwner uint64

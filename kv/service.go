@@ -69,7 +69,7 @@ type Request struct {
 	// IsDeferred marks a read that has waited for the sender's credit. It does not queue behind the reads that
 	// have not.
 	IsDeferred bool `field:"23"`
-	// LeaseOwner is set by the first server. It owns a granted lease, and a lease that it may not use counts as not found.
+	// LeaseOwner is set by the first server. It owns a granted lease. One that it may not use counts as not found.
 	LeaseOwner LeaseOwner `field:"30"`
 }
 

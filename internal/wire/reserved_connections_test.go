@@ -19,6 +19,7 @@ func TestPlaintextClientCannotTakeAReservedConnection(t *testing.T) {
 	})
 	client := newEndpointClient(t, codec.V2, listener.Addr().String(), network.DialTCP)
 	status, err := callWithRetries(t, client.GetStatus, nil)
-	testsupport.ExpectFailure(t, "bug-client-takes-reserved-connections", err == nil && status.Capacity.ConnectionCount == 0,
+	testsupport.ExpectFailure(t, "bug-client-takes-reserved-connections",
+		err == nil && status.Capacity.ConnectionCount == 0,
 		"any caller gets a connection that counts toward no client limit")
 }

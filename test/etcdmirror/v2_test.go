@@ -24,6 +24,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/cli"
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
@@ -82,6 +83,12 @@ func (c *realCluster) importSnapshot(path string) {
 	if output, err := command.CombinedOutput(); err != nil {
 		c.tb.Fatalf("%v: %v\n%s", command, err, output)
 	}
+	endpoint := wire.NewEndpointClient(codec.V2, c.addresses[0], nil)
+	defer endpoint.Close()
+	testsupport.WaitUntil(c.tb, waitTimeout, "the cluster has raised its feature version", func() bool {
+		status, err := endpoint.GetStatus(c.tb.Context(), nil)
+		return err == nil && status.Control.GetFeatureVersion() == version.Current
+	})
 	c.connectAsMigration()
 }
 
@@ -89,7 +96,8 @@ func (c *realCluster) importSnapshot(path string) {
 func (c *realCluster) connectAsMigration() {
 	listener, err := net.Listen("tcp", c.hosts[0]+":0")
 	testsupport.RequireNoError(c.tb, err)
-	server, node := grpc.NewServer(grpc.MaxRecvMsgSize(math.MaxInt32)), wire.NewNodeService(codec.V2, c.addresses[0], nil)
+	server := grpc.NewServer(grpc.MaxRecvMsgSize(math.MaxInt32))
+	node := wire.NewNodeService(codec.V2, c.addresses[0], nil)
 	etcdapi.Register(server, node, etcdapi.Member{GetStatus: func() etcdapi.MemberStatus {
 		return etcdapi.MemberStatus{Leader: c.hosts[0]}
 	}})

@@ -68,9 +68,9 @@ func (p *Policy) AdmitRead(keys kv.KeyRange) error {
 	return p.recordDenial(p.Check(&kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: keys}}}))
 }
 
-// isolateRequest names the client as the owner of its leases, and gives a grant an ID with its tag. It also replaces the
-// writer by a one-way function of it, so that the client can neither get nor discard the recorded replies of another.
-// Each attempt has its own writer, and so its own reply.
+// isolateRequest names the client as the owner of its leases, and gives a grant an ID with its tag. It also replaces
+// the writer by a one-way function of it, so that the client can neither get nor discard the recorded replies of
+// another. Each attempt has its own writer, and so its own reply.
 func (p *Policy) isolateRequest(request *kv.Request, attempt byte) *kv.Request {
 	isolated := *request
 	isolated.LeaseOwner = p.leaseOwner

@@ -36,7 +36,8 @@ func TestMigrationPolicyPermitsNoClientKey(t *testing.T) {
 		"compaction": {request: kv.Request{Compact: &kv.CompactRequest{Revision: 1}}},
 	} {
 		for isDirector, expected := range map[bool]bool{true: test.isForDirector, false: test.isForOther} {
-			if err := NewMigrationPolicy("name", reservedKeys, isDirector).Check(&test.request); (err == nil) != expected {
+			err := NewMigrationPolicy("name", reservedKeys, isDirector).Check(&test.request)
+			if (err == nil) != expected {
 				t.Errorf("%s with isDirector %t gives %v, expected permission: %t", name, isDirector, err, expected)
 			}
 		}

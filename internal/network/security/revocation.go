@@ -18,7 +18,7 @@ import (
 	"time"
 )
 
-// blockCountSetting heads a RevocationFile that cutover certs writes. Only it shows a copy that ends between two blocks.
+// blockCountSetting heads a RevocationFile that cutover certs writes. Only it shows a copy that ends between blocks.
 const blockCountSetting = "blocks"
 
 // revocationList holds all that a process has read from any RevocationFile, so that no missing or partial file admits
@@ -62,9 +62,13 @@ type revocationFile struct {
 
 // reload adds the whole blocks of the file to f.listed, also if it returns an error.
 func (f *revocationFile) reload() error {
-	contents, err := os.ReadFile(filepath.Join(f.directory, RevocationFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	path := filepath.Join(f.directory, RevocationFile)
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		// A symbolic link whose target is missing is no deleted file.
+		if _, linkErr := os.Lstat(path); !errors.Is(linkErr, fs.ErrNotExist) {
+			return err
+		}
 	}
 	if f.listed != nil && (contents == nil) == (f.contents == nil) && bytes.Equal(contents, f.contents) {
 		return f.err
@@ -76,9 +80,9 @@ func (f *revocationFile) reload() error {
 	}
 	f.listed = earlier.merge(current)
 	// A later CRL of an issuer omits the certificates that have expired.
-	if lostCount := len(f.listed.keys) + len(f.listed.issuers) - len(current.keys) - len(current.issuers); lostCount > 0 &&
-		f.err == nil {
-		f.err = fmt.Errorf("%s lacks %d certificates or CRLs that it had, which stay revoked until the process restarts",
+	lostCount := len(f.listed.keys) + len(f.listed.issuers) - len(current.keys) - len(current.issuers)
+	if lostCount > 0 && f.err == nil {
+		f.err = fmt.Errorf("%s lacks %d earlier certificates or CRLs, which stay revoked until the process restarts",
 			RevocationFile, lostCount)
 	}
 	return f.err
@@ -90,7 +94,8 @@ func (l *revocationList) merge(other *revocationList) *revocationList {
 	maps.Copy(merged.keys, other.keys)
 	maps.Copy(merged.serials, other.serials)
 	maps.Copy(merged.issuers, other.issuers)
-	if len(merged.keys) == len(l.keys) && len(merged.serials) == len(l.serials) && len(merged.issuers) == len(l.issuers) {
+	if len(merged.keys) == len(l.keys) && len(merged.serials) == len(l.serials) &&
+		len(merged.issuers) == len(l.issuers) {
 		return l
 	}
 	return merged

@@ -2,6 +2,7 @@ package security_test
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -56,11 +57,14 @@ func revokeCopy(t *testing.T, root, name string) *security.Credentials {
 func TestNoChangeOfTheFilesLiftsARevocation(t *testing.T) {
 	t.Parallel()
 	for name, change := range map[string]func(directory, path string, list []byte) error{
-		"empty file":        func(_, path string, _ []byte) error { return os.WriteFile(path, nil, 0o600) },
-		"missing file":      func(_, path string, _ []byte) error { return os.Remove(path) },
-		"missing directory": func(directory, _ string, _ []byte) error { return os.Rename(directory, directory+".old") },
+		"empty file":   func(_, path string, _ []byte) error { return os.WriteFile(path, nil, 0o600) },
+		"missing file": func(_, path string, _ []byte) error { return os.Remove(path) },
+		"missing directory": func(directory, _ string, _ []byte) error {
+			return os.Rename(directory, directory+".old")
+		},
 		"first block without a count": func(_, path string, list []byte) error {
-			return os.WriteFile(path, list[bytes.IndexByte(list, '\n'):bytes.LastIndex(list, []byte("-----BEGIN"))], 0o600)
+			first := list[bytes.IndexByte(list, '\n'):bytes.LastIndex(list, []byte("-----BEGIN"))]
+			return os.WriteFile(path, first, 0o600)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -103,6 +107,10 @@ func TestNoProcessStartsWithAPartialFile(t *testing.T) {
 	}
 	writeFile(t, directory, security.RevocationFile, []byte("# blocks: 0\n"))
 	loadDirectory(t, directory)
+	path := filepath.Join(directory, security.RevocationFile)
+	testsupport.RequireNoError(t, errors.Join(os.Remove(path), os.Symlink("unmounted", path)))
+	_, err := security.Load(directory, eastNodes)
+	requireError(t, err, security.RevocationFile)
 }
 
 func TestInheritedIdentityFollowsBothDirectories(t *testing.T) {
@@ -136,7 +144,8 @@ func TestConnectionEndsWithItsAuthorityOrCertificate(t *testing.T) {
 	writeFile(t, serverDirectory, security.AuthorityFile, oldRoot.encoded, root.encoded)
 	address := startReloadingServer(t, loadDirectory(t, serverDirectory))
 	loadClient := func(issuer *signedPair, expiry time.Time) *security.Credentials {
-		directory := writeIdentityDirectory(t, root, signPairUntil(t, issuer, 3, "cutover:client/east/app", expiry), nil)
+		leaf := signPairUntil(t, issuer, 3, "cutover:client/east/app", expiry)
+		directory := writeIdentityDirectory(t, root, leaf, nil)
 		writeFile(t, directory, security.AuthorityFile, oldRoot.encoded, root.encoded)
 		return loadDirectory(t, directory)
 	}

@@ -97,8 +97,9 @@ func (s *Server) AdmitClient(peer Peer) error {
 	if err := peer.checkPermission(mux.MethodDo); err != nil {
 		return err
 	}
-	// A gateway admits these roles only for their polls of an address that was a node's. After this code they try another.
-	if role := peer.Identity.Role; s.backend.Proxy != nil && (role == security.RoleGateway || role == security.RoleBridge) {
+	// A gateway admits these roles only for their polls of an address that was a node's. They then try another.
+	role := peer.Identity.Role
+	if s.backend.Proxy != nil && (role == security.RoleGateway || role == security.RoleBridge) {
 		return kv.NewError(kv.CodeUnavailable, "this address leads to a gateway, which shows %s only its status",
 			peer.Identity)
 	}

@@ -18,7 +18,8 @@ type EtcdTarget interface {
 // in keys. That session has newMigrationPolicy. For any other peer or hello it does nothing.
 func (s *Server) admitMigrationObserver(peer *Peer, hello *kv.Hello) error {
 	target, isTarget := s.backend.Service.(EtcdTarget)
-	if !isTarget || s.format != codec.V2 || !peer.Identity.IsSupervisor() || !replication.IsEtcdMigrationSession(hello) {
+	if !isTarget || s.format != codec.V2 || !peer.Identity.IsSupervisor() ||
+		!replication.IsEtcdMigrationSession(hello) {
 		return nil
 	}
 	if !target.IsEtcdTarget() {
