@@ -25,6 +25,9 @@ type incarnation uint64
 type incarnationTable struct {
 	// superseded is signalled when rival rises.
 	superseded chan struct{}
+	// initial is the incarnation that this process took at createdAt.
+	initial   incarnation
+	createdAt time.Time
 
 	mutex sync.Mutex
 	// members gives the ids of highest.
@@ -38,8 +41,9 @@ type incarnationTable struct {
 func newIncarnationTable(members *Membership, startTime time.Time) *incarnationTable {
 	t := &incarnationTable{
 		members: members, superseded: make(chan struct{}, 1), highest: make([]incarnation, members.getTableSize()),
+		initial: incarnation(max(1, startTime.UnixNano())), createdAt: time.Now(),
 	}
-	t.highest[members.self-1] = incarnation(max(1, startTime.UnixNano()))
+	t.highest[members.self-1] = t.initial
 	return t
 }
 
@@ -136,13 +140,14 @@ func (t *incarnationTable) isSupersededLocked() bool { return t.rival > t.highes
 // raiseIfSuperseded gives a process that has not joined yet the highest incarnation, because the
 // clock may have been set back since its predecessor started. If it returns true, the process polls again.
 // It returns errSuperseded if the rival has started between this process and now, and so is no predecessor.
-func (t *incarnationTable) raiseIfSuperseded(now time.Time) (bool, error) {
+// A correction of the wall clock since the start does not widen that interval.
+func (t *incarnationTable) raiseIfSuperseded() (bool, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if !t.isSupersededLocked() {
 		return false, nil
 	}
-	if t.rival <= incarnation(max(0, now.UnixNano())) {
+	if t.rival <= t.initial+incarnation(time.Since(t.createdAt)) {
 		return false, errSuperseded
 	}
 	// The random part separates two processes that raise theirs at once.

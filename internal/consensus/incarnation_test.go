@@ -48,12 +48,25 @@ func TestOlderProcessOfOneNameStops(t *testing.T) {
 	c.verify()
 }
 
+func newTestIncarnations(self nodeID, size int, startTime time.Time) *incarnationTable {
+	return newIncarnationTable(newTestTable(self, size).current.Load(), startTime)
+}
+
+func TestCorrectedClockDoesNotMakeThePredecessorASuccessor(t *testing.T) {
+	// The clock was an hour behind at the start, and is correct now.
+	table := newTestIncarnations(1, 2, time.Now().Add(-time.Hour))
+	table.admit(2, []incarnation{incarnation(time.Now().Add(-time.Minute).UnixNano()), 1})
+	if isRaised, err := table.raiseIfSuperseded(); !isRaised || err != nil {
+		t.Errorf("raiseIfSuperseded returned %t and %v, expected true and nil", isRaised, err)
+	}
+}
+
 func TestNodeRestartsAfterItsClockWasSetBack(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, codec.V2, 3)
 	c.startAll()
 	c.stop(0)
-	c.getProcess(1).incarnations.admit(1, newIncarnationTable(newTestTable(1, 3).current.Load(), time.Now().Add(time.Hour)).list())
+	c.getProcess(1).incarnations.admit(1, newTestIncarnations(1, 3, time.Now().Add(time.Hour)).list())
 	c.start(0)
 	c.write(0, 1)
 	c.verify()
@@ -61,7 +74,7 @@ func TestNodeRestartsAfterItsClockWasSetBack(t *testing.T) {
 
 func TestSupersededProcessIsIgnoredByNodeThatWasNotPolled(t *testing.T) {
 	newTable := func(self nodeID, second int64) *incarnationTable {
-		return newIncarnationTable(newTestTable(self, 5).current.Load(), time.Unix(second, 0))
+		return newTestIncarnations(self, 5, time.Unix(second, 0))
 	}
 	leader, polled, older, newer := newTable(1, 1), newTable(2, 1), newTable(3, 1), newTable(3, 2)
 	if !leader.admit(3, older.list()) || !polled.admit(3, newer.list()) || !leader.admit(2, polled.list()) {
@@ -103,7 +116,7 @@ func TestWaitingProcessYieldsToALaterOne(t *testing.T) {
 	c.stop(0)
 	c.nodes[0].isIsolated.Store(true)
 	c.start(0)
-	c.getProcess(1).incarnations.admit(1, newIncarnationTable(newTestTable(1, 3).current.Load(), time.Now()).list())
+	c.getProcess(1).incarnations.admit(1, newTestIncarnations(1, 3, time.Now()).list())
 	c.nodes[0].isIsolated.Store(false)
 	if err := c.waitForFailure(0); !errors.Is(err, errSuperseded) {
 		t.Fatalf("the waiting process stopped with %v, expected errSuperseded", err)

@@ -53,7 +53,7 @@ func (n *Node) waitForDecision(ctx context.Context) (joinDecision, error) {
 	var declared declaration
 	for interval := minPollInterval; ; interval = min(2*interval, maxPollInterval) {
 		result := n.pollPeers(ctx, declared)
-		isRaised, err := n.incarnations.raiseIfSuperseded(time.Now())
+		isRaised, err := n.incarnations.raiseIfSuperseded()
 		if err != nil {
 			result.err = err
 		} else if isRaised {

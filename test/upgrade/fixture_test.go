@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"io/fs"
 	"net"
 	"os"
 	"os/exec"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/cli"
+	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -50,15 +52,21 @@ func runForEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 }
 
 // extractFixture returns a private copy of one top-level directory of the archive of release.
-// It omits the file by which a node would recognize that copy, and refuse to trust it.
+// A node would recognize that copy, and refuse to trust it, so it records the files as the originals.
 func extractFixture(t *testing.T, release, name string) string {
 	t.Helper()
 	testsupport.SkipIfShort(t)
 	directory := t.TempDir()
 	if output, err := exec.Command("tar", "-xzf", "testdata/"+release+".tar.gz", "-C", directory,
-		"--exclude", disk.IdentitiesName, "./"+name).CombinedOutput(); err != nil {
+		"./"+name).CombinedOutput(); err != nil {
 		t.Fatalf("extract %s: %v: %s", name, err, output)
 	}
+	testsupport.RequireNoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || filepath.Base(path) != disk.IdentitiesName {
+			return err
+		}
+		return consensus.AdoptDiskCopy(filepath.Dir(path))
+	}))
 	return filepath.Join(directory, name)
 }
 
