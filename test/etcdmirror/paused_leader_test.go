@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"testing"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -104,4 +105,83 @@ func (m *model) isRevert(revision int64) bool {
 	past := &model{history: m.history[:revision+1]}
 	return revision <= m.compaction && past.getState(protocol.Source).CursorModRevision != revision &&
 		past.findMisplacedReplay(protocol.Source) != 0 && past.getState(protocol.Source).Cursor.Link != 0
+}
+
+// holdLease renews a new lease for duration, and requires that no primary lacks it before its last deadline.
+func (r scriptedRun) holdLease(duration time.Duration, inject func(leaseID int64)) {
+	const ttl = 5 * time.Second
+	gateway, deadline := r.gateways[0].Gateway, r.now+ttl
+	leaseID := r.grantLease(gateway, int64(ttl.Seconds()))
+	inject(leaseID)
+	r.startLoop(r.ctx, func() {
+		start := r.now
+		if ttls, err := gateway.Renew(r.withTimeout(r.ctx, requestTimeout), []int64{leaseID}); err == nil && ttls[0] > 0 {
+			deadline = start + ttl
+		}
+		r.sleep(500 * time.Millisecond)
+	})
+	for end := r.now + duration; r.now < end; r.sleep(tickInterval) {
+		source := r.clusters[protocol.Source]
+		if source.getState(protocol.Source).IsPrimary() && len(source.listLeaseKeys(leaseID)) == 0 && r.now < deadline {
+			r.reportFailure("lost lease: %x was promised until %v", leaseID, deadline)
+			return
+		}
+	}
+}
+
+func TestRevocationOnTheSourceEndsNoLiveLease(t *testing.T) {
+	const pauseDuration = 6 * time.Second
+	for name, inject := range map[string]func(r scriptedRun, leaseID int64){
+		"rollback during a pause": func(r scriptedRun, _ int64) {
+			r.pauseStandbyLeader(pauseDuration)
+			r.startTask(func() { r.runStep(rollbackStep, stepTimeout) })
+		},
+		"takeover during a pause": func(r scriptedRun, _ int64) {
+			r.pauseStandbyLeader(pauseDuration)
+			r.abandonCluster(protocol.Target, true)
+		},
+		"takeover after a revocation": func(r scriptedRun, leaseID int64) {
+			_ = r.clusters[protocol.Source].revokeLease(leaseID)
+			r.abandonCluster(protocol.Target, true)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(r scriptedRun) {
+				r.runSteps(seedStep, promoteStep)
+				r.holdLease(20*time.Second, func(leaseID int64) { inject(r, leaseID) })
+				r.putKey("key", "value", 0)
+			})
+		})
+	}
+}
+
+func TestTakeoverRevertsAReplayThatFollowsItsCheck(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep, promoteStep)
+		r.putKey("key", "initial", 0)
+		r.cutProcesses(r.bridges, protocol.Source, r.now+time.Minute)
+		r.sleep(2 * r.latency)
+		source, target := r.clusters[protocol.Source], r.clusters[protocol.Target]
+		_, _ = r.executeTxn(protocol.Target, newTxn(newPut("key", "unacknowledged", 0)))
+		mirror, err := protocol.NewMirror(target.getState(protocol.Target), source.getState(protocol.Source))
+		if err == nil {
+			revisions, _ := target.readRevisions(mirror.GetPosition(), 1)
+			err = mirror.Add(revisions[0], nil)
+		}
+		if err != nil {
+			r.reportFailure("the replay cannot be built: %v", err)
+			return
+		}
+		r.leader.onWrite = func(deliver func()) {
+			r.injectStrayWrite(protocol.Source)
+			_, _ = r.executeTxn(protocol.Source, mirror.TakeBatch(0)[0].Transaction)
+			deliver()
+		}
+		r.abandonCluster(protocol.Target, true)
+		r.sleep(3 * time.Second)
+		r.requireValue("key", "initial")
+		if r.stepCounts["reverted replay"] != 1 {
+			r.reportFailure("the takeover has met %d misplaced replays, expected 1", r.stepCounts["reverted replay"])
+		}
+	})
 }
