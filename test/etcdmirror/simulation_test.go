@@ -215,7 +215,9 @@ func (m *model) createIdentity(id protocol.MigrationID) {
 	if err != nil {
 		panic(err)
 	}
-	_, _ = m.executeTxn(request)
+	if request != nil {
+		_, _ = m.executeTxn(request)
+	}
 }
 
 func TestSimulation(t *testing.T) {
