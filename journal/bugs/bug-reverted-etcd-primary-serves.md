@@ -8,6 +8,6 @@ returned the old value. The manual listed this as a limit.
 **Fix.** Both are [witnesses](../etcd-reverted-primary.md), and the proof is stored in the primary's epoch key. That
 file has the cost, and the case without a witness.
 
-**Test.** `TestRevertedPrimaryServesNothing` and the others in `test/etcdmirror/witness_test.go`, and
+**Test.** `TestRevertedPrimaryServesNothing` and the others in `test/etcdmirror/revert_test.go`, and
 `TestRevertedV2PrimaryIsMarked`. The simulation fails on any false mark. `TestRevertWithoutAWitnessIsServed` is expected
 to fail. The reproduction's harness now runs `cutover init`, and puts the id into the plan.

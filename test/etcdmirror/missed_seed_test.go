@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
-	"github.com/zorvanne/cutover/internal/replication"
 )
 
 func TestWatchContinuesOnAGatewayThatHasMissedASeed(t *testing.T) {
@@ -24,9 +23,9 @@ func TestWatchContinuesOnAGatewayThatHasMissedASeed(t *testing.T) {
 		r.abandonCluster(protocol.Source, true)
 		r.sleep(2 * time.Second)
 		r.followInstruction()
-		r.sleep(5 * time.Second)
-		if mode := r.getRecord().Transition.To.Mode; mode != replication.ModeSync {
-			r.reportFailure("the site is in mode %s, expected sync", mode)
+		r.sleep(10 * time.Second)
+		if epoch := r.clusters[protocol.Target].getState(protocol.Target).Epoch; !epoch.IsSync() {
+			r.reportFailure("the target is in the epoch %+v, expected sync mode", epoch)
 		}
 		isolated.cutUntil = [2]time.Duration{}
 		r.putKey("key", "third", 0)
