@@ -18,7 +18,7 @@ func TestWatchContinuesOnAGatewayThatHasMissedASeed(t *testing.T) {
 		r.putKey("key", "first", 0)
 		isolated.cutUntil[protocol.Source] = r.now + time.Hour
 		r.putKey("key", "second", 0)
-		isolated.cutUntil[protocol.Target] = r.now + time.Hour
+		isolated.pausedUntil = r.now + 15*time.Second
 		r.sleep(time.Second)
 		r.abandonCluster(protocol.Source, true)
 		r.sleep(2 * time.Second)
@@ -28,6 +28,7 @@ func TestWatchContinuesOnAGatewayThatHasMissedASeed(t *testing.T) {
 			r.reportFailure("the target is in the epoch %+v, expected sync mode", epoch)
 		}
 		isolated.cutUntil = [2]time.Duration{}
+		r.sleep(max(0, isolated.pausedUntil-r.now))
 		r.putKey("key", "third", 0)
 		r.sleep(2 * time.Second)
 		if expected := r.clusters[protocol.Target].getRevision(); delivered != expected {
