@@ -20,6 +20,9 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
+// identityRevision is the one in which init identifies a new source.
+const identityRevision = 2
+
 // Before a migration starts, a gateway in front of etcd must answer as etcd does.
 func TestEtcdGatewayDifferential(t *testing.T) {
 	t.Parallel()
@@ -27,8 +30,19 @@ func TestEtcdGatewayDifferential(t *testing.T) {
 	reference.startMember(0, 0, false, "--max-txn-ops", "128")
 	clients := [2]*clientv3.Client{reference.newClient(reference.Source.Endpoints...), s.startSourceAndGateways()}
 	reference.waitForEndpoints(reference.Source.Endpoints...)
-	d := &differential{generator: generator{random: rand.New(rand.NewPCG(*seed, 0)), head: 1}, t: t, clients: clients,
+	// The reference takes that revision too, and a compaction removes its events.
+	_, err := clients[0].Txn(t.Context()).Then(
+		clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut(protocol.ReservedStart, "")}, nil),
+		clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpDelete(protocol.ReservedStart)}, nil)).Commit()
+	testsupport.RequireNoError(t, err)
+	d := &differential{generator: generator{random: rand.New(rand.NewPCG(*seed, 0))}, t: t, clients: clients,
 		errorCounts: map[string]int{}, memberIDs: map[uint64]bool{}}
+	d.head, d.compaction = identityRevision+1, identityRevision+1
+	for _, client := range clients {
+		_, putErr := client.Put(t.Context(), "a", "")
+		_, compactErr := client.Compact(t.Context(), d.compaction)
+		testsupport.RequireNoError(t, errors.Join(putErr, compactErr))
+	}
 	for _, d.step = range []string{"start", "restart of the gateway"} {
 		d.startWatchPair()
 		for range 2 * *operationCount {
@@ -131,7 +145,7 @@ func TestEtcdGatewayLeavesPausedLeader(t *testing.T) {
 	last, err := client.Put(t.Context(), "key", "last")
 	testsupport.RequireNoError(t, err)
 	seenValues := map[string]bool{}
-	for revision := int64(1); revision < last.Header.Revision; {
+	for revision := int64(identityRevision); revision < last.Header.Revision; {
 		response := <-events
 		testsupport.RequireNoError(t, response.Err())
 		for _, event := range response.Events {

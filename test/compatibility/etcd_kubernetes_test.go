@@ -155,8 +155,8 @@ func TestKubernetesThroughEtcdMigration(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	reserved, err := holder.Get(t.Context(), protocol.ReservedStart, clientv3.WithFromKey())
 	testsupport.RequireNoError(t, err)
-	if len(held.Keys) != 1 || string(held.Keys[0]) != "holder" || reserved.Count != 1 {
-		t.Errorf("the lease has the keys %q, and the reserved keys are %v; expected holder, and the epoch", held.Keys,
-			reserved.Kvs)
+	if len(held.Keys) != 1 || string(held.Keys[0]) != "holder" || reserved.Count != 2 {
+		t.Errorf("the lease has the keys %q, and the reserved keys are %v; expected holder, and two",
+			held.Keys, reserved.Kvs)
 	}
 }
