@@ -19,7 +19,7 @@ The second is every power loss of a cluster without an orchestrator. The source 
 `TestKnownIssueRevertedSourceResumesAsAfterAPowerLoss` runs the pair. Two narrower rules were only reasoned:
 
 - Resume alone after a downtime under T, and promote no sooner than T after the seed. That is sound with correct clocks. But T is minutes, so an ordinary power loss needs an operator, and an idle cluster must keep logging the time.
-- Wait only once the cluster has stored a topology. The snapshot in question usually precedes that.
+- Wait only once the cluster has stored a topology. The snapshot in question usually precedes that. [A registration at `init`](witnesses.md) has since moved that point.
 
 ## A target that is destroyed while the source is detached (A1)
 

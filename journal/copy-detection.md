@@ -52,3 +52,5 @@ A file system that renumbers inodes at each mount makes every restart a copy. No
 `TestRestoredFilesAreACopy`, `TestMaintainedDirectoryIsNotACopy`, `TestPowerLossIsNeverTakenForACopy`, `TestMinorityOfCopiesCatchesUp`,
 and `TestMajorityOfCopiesWaitsAndKeepsItsData`, whose nodes serve without the check. The simulated file system rebuilds a directory after a power loss,
 so that test reads the simulation's file ids instead of inodes.
+
+The record now [also holds the end of the log](bugs/bug-partial-directory-is-accepted.md), at the price of the syncs that this design avoided.

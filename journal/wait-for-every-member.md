@@ -62,3 +62,4 @@ Five tests started a quorum without one member. Four now have a stand-in that an
 
 An empty replacement records nothing. If the other holders were reverted, and the replaced disk returns with a write whose commit it had not stored, the leader overwrites it.
 Treating every empty disk as a declaration would close that, but would also refuse any old disk that returns after an empty one.
+[A narrower record](witnesses.md) has since closed it.

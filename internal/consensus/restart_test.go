@@ -474,19 +474,36 @@ func TestStoppedNodeStoresItsCommitIndex(t *testing.T) {
 	}
 }
 
+// openAloneWithoutAGroup opens a stopped node's directory as one from before release v0.2.0, without any peer.
+func (c *testCluster) openAloneWithoutAGroup(index int) error {
+	c.saveUnversionedIdentity(index)
+	logger, node := slog.New(slog.DiscardHandler), c.nodes[index]
+	store, err := OpenDisk(c.t.Context(), c.format, node.directory, logger)
+	testsupport.RequireNoError(c.t, err)
+	defer store.Close()
+	_, err = Open(Config{
+		Cluster: c.name, Node: c.peers[index].Name, Peers: c.peers[index : index+1], Listener: node.listener,
+		Dial: c.newDialer(node), Disk: store, Machine: &listMachine{}, Logger: logger,
+	})
+	return err
+}
+
 func TestDirectoryWithoutAGroupIsRefusedUnderTooFewPeers(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, codec.V2, 3)
 	c.writeAndStop()
-	c.saveUnversionedIdentity(2)
-	logger := slog.New(slog.DiscardHandler)
-	store, err := OpenDisk(t.Context(), c.format, c.nodes[2].directory, logger)
-	testsupport.RequireNoError(t, err)
-	defer store.Close()
-	if _, err := Open(Config{
-		Cluster: c.name, Node: c.peers[2].Name, Peers: c.peers[2:], Listener: c.nodes[2].listener,
-		Dial: c.newDialer(c.nodes[2]), Disk: store, Machine: &listMachine{}, Logger: logger,
-	}); !errors.Is(err, errOtherGroup) {
+	if err := c.openAloneWithoutAGroup(2); !errors.Is(err, errOtherGroup) {
 		t.Errorf("Open returned %v, expected errOtherGroup", err)
 	}
+}
+
+func TestKnownIssueFirstMembersDirectoryWithoutAGroupOpensAlone(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.writeAndStop()
+	c.modifyStoredState(0, func(store *disk.Store, stored storedState) error {
+		return store.AppendLog(&raftpb.HardState{Term: new(stored.term + 1), Vote: new(uint64(1))}, nil, true)
+	})
+	testsupport.ExpectFailure(t, "bug-wrong-cluster-flags", c.openAloneWithoutAGroup(0) == nil,
+		"a member of three opens as a cluster of one")
 }

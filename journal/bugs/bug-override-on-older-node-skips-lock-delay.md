@@ -15,6 +15,7 @@ That gate was a guess about who would receive the command, and left three paths.
 | The orchestrator's leader runs v0.2.0 | The command always states the TTL, a field that this leader refuses. | Asking for its version first, which races with an election. |
 | An older replica is elected after the decision, or gets an older command | A cluster at version 4 takes every uncompared takeover from a caller below version 4 as lossy. | Refusing it, which is an outage. Raising a cluster below version 4 for it, which stops its older nodes unasked. |
 
-A cluster below version 4 under a leader of v0.2.0 keeps that release's rules.
+A cluster below version 4 under a leader of v0.2.0 at first kept that release's rules. An upgraded node now refuses such a takeover, so writes wait until the orchestrator is upgraded.
+A node of v0.2.0 still executes it, and a majority of such nodes still restarts without its other members. Neither decision passes through a newer process, so no change to this build can prevent it.
 
 **Tests.** `core` TestOverrideIsRefusedWhileANodeCannotDelayLocks, TestTakeoverByAnOlderOrchestratorDelaysLocks, and TestRollingUpgradeWithoutALinkWaitsForTheBridges with the released binary.

@@ -8,6 +8,7 @@ but [an earlier fix](bug-unseeded-target-is-fenced.md) took the empty cluster fo
 
 **Fix.** The record keeps the first instance of the source that held the keyspace. That replaces the flag for an empty one.
 
-**What remains.** A link names only the latest instance, so after a loss of the source's disks the bridges alone do not recognize that backup. Nor does an orchestrator whose log began after that loss.
+**Second fix.** That record was later deleted, and a link named only the latest instance, so nobody recognized the backup. From feature version 5 each link carries the source's first instance
+forward from the previous one. Bridges, gateways and the orchestrator fence by it. An instance that an earlier release has already dropped from the link is lost.
 
-**Test.** The discard and wipe cases of `core` TestOnlyTheOriginalSourceIsFencedByItsInstance. `replication` TestKnownIssueBridgeMissesABackupOfAnEarlierInstance is an expected failure.
+**Tests.** `core` TestFirstInstanceOfAReseededSourceIsFenced; `replication` TestBackupOfTheSourcesFirstInstanceIsFenced.

@@ -14,6 +14,8 @@ The first version trusted a status of any age. In one audit run the whole site w
 
 ## What remains
 
+A [registered source](../witnesses.md) now waits for its orchestrator, and gateways fence too. The rest concerns any other source.
+
 If no such party reaches the source within its 1 s, it serves any client that has not seen the target. These ways around that were examined:
 
 | Idea | Why it fails |

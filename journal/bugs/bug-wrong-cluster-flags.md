@@ -15,3 +15,11 @@ The members' names are not recorded: a node with other names reaches no quorum, 
 first joins a cluster, so a wrong flag at that start is not detected, and is then the only one accepted. In a rolling upgrade, only a node that lists no peer can join with one.
 
 **Test.** `TestDirectoryIsRefusedUnderAnotherClusterNameOrSize` in `internal/consensus`.
+
+## Directories without that record
+
+They are now refused if their contents contradict the flags: an owner or a vote above the configured size, or a checkpoint whose primary and link do not name `--cluster`. Both checks precede the record.
+
+The rest cannot be detected. The directory of the first member, after a vote for itself, has the same fields as that of a one-node cluster, which must open. A log without a checkpoint does not name its own cluster.
+
+**Tests.** `consensus` TestDirectoryWithoutAGroupIsRefusedUnderTooFewPeers; `checkpoint` TestCheckpointIsRefusedUnderAnotherClusterName. TestKnownIssueFirstMembersDirectoryWithoutAGroupOpensAlone is an expected failure.

@@ -32,7 +32,7 @@ func TestKnownIssueTargetDestroyedAfterADetachLosesWrites(t *testing.T) {
 		"the writes that were acknowledged after the detach are lost")
 }
 
-// Both cases give the source the same disks and no message. See journal/assumption-attempts.md.
+// Both cases give a source that is not registered the same disks and no message. See journal/witnesses.md.
 func TestKnownIssueRevertedSourceResumesAsAfterAPowerLoss(t *testing.T) {
 	// resumesUnreached reports whether the source serves after its restart, while no bridge or orchestrator reaches it.
 	resumesUnreached := func(steps ...core.Action) (hasResumed bool) {
@@ -52,5 +52,18 @@ func TestKnownIssueRevertedSourceResumesAsAfterAPowerLoss(t *testing.T) {
 	if !resumesUnreached() {
 		t.Errorf("a source without a migration does not resume; one with a migration does: %t", isSecondPrimary)
 	}
-	testsupport.ExpectFailure(t, "assumption-attempts", isSecondPrimary, "the source serves beside the target")
+	testsupport.ExpectFailure(t, "witnesses", isSecondPrimary, "the source serves beside the target")
+}
+
+func TestKnownIssueUnwitnessedRevertLosesWrites(t *testing.T) {
+	s := newSite(1, nil)
+	s.allowsLoss = true
+	var hasResumed bool
+	testsupport.RequireNoError(t, s.catchViolation(func() {
+		old := s.saveDisks(s.source)
+		s.source.isolated, s.source.hidden = true, true
+		s.replaceDisks(s.source, old)
+		hasResumed = s.restartUnreached()
+	}))
+	testsupport.ExpectFailure(t, "witnesses", hasResumed, "the source serves without its last writes")
 }

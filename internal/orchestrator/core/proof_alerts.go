@@ -31,6 +31,10 @@ func (f *observedSite) checkProof() *refusal {
 		next := fmt.Sprintf("bring back cluster %s; or %s, which continues without the writes that only %s holds%s",
 			other.Name, f.formatRecoverCommand(cluster), other.Name, cluster.describeLockDelay())
 		switch {
+		case other.isHealthy() && f.needsReconciliation() && !other.latest.Control.HoldsCopy() &&
+			cluster.isFencedStandalonePrimary():
+			return refuseTemporarily("start the nodes on their latest disks; or "+f.describeOverride(cluster),
+				"cluster %s was fenced, because it lacks acknowledged writes", cluster.Name)
 		case other.isHealthy():
 			isPrimaryLost := !f.needsReconciliation() && !f.dependsOnBothClusters() && other == f.primary &&
 				!f.holdsCopy(other, other.latest)
@@ -51,6 +55,13 @@ func (f *observedSite) checkProof() *refusal {
 		}
 	}
 	return nil
+}
+
+// isFencedStandalonePrimary reports whether the cluster was fenced without the evidence of a later epoch.
+func (c *observedCluster) isFencedStandalonePrimary() bool {
+	control := &c.latest.Control
+	return control.Phase == replication.PhaseFenced && control.LaterEpoch == 0 &&
+		control.Configuration.Primary == c.Name && control.Configuration.Mode == replication.ModeStandalone
 }
 
 // describeOverride says what a takeover by cluster loses. A former primary shares only those changes that the other
