@@ -58,3 +58,4 @@ and is then reverted to T. Its disks, flags and messages are the same in both, s
 - The registration's commands changed the simulation's schedule, and seed 1203 reached [an older known issue](bugs/bug-fenced-restore-names-no-override.md).
 - The first simulated restart left out the crash, so the source never restarted, and the test of the cancel passed without meaning.
 - `TestClientsDropAGatewayThatARestoreHasForgotten` needs a revert that nobody notices. Its bridges noticed, so they now forget their watermark as the orchestrator does.
+- Three tests of real processes also reverted a primary under running bridges. Two now stop those, and still judge the unnoticed revert. The third keeps them, and runs the override.

@@ -21,7 +21,9 @@ func TestIncompleteCopyIsNotRead(t *testing.T) {
 			contents, _ := os.ReadFile(lastSegment)
 			return os.Truncate(lastSegment, int64(len(contents)/2))
 		},
-		"no record": func(directory, _ string) error { return os.Remove(filepath.Join(directory, disk.IdentitiesName)) },
+		"no record": func(directory, _ string) error {
+			return os.Remove(filepath.Join(directory, disk.IdentitiesName))
+		},
 	} {
 		directory := t.TempDir()
 		testsupport.RequireNoError(t, os.CopyFS(directory, os.DirFS(c.nodes[0].directory)))

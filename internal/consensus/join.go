@@ -121,8 +121,8 @@ func (n *Node) updateIdentity(value identity) error {
 		slices.Equal(known.Disks, n.savedDisks) {
 		return nil
 	}
-	if err := saveIdentity(n.disk,
-		identityRecord{Identity: value, Group: n.group, Declarations: known.Declarations, Disks: known.Disks}); err != nil {
+	record := identityRecord{Identity: value, Group: n.group, Declarations: known.Declarations, Disks: known.Disks}
+	if err := saveIdentity(n.disk, record); err != nil {
 		return err
 	}
 	n.savedIdentity, n.savedDeclarations, n.savedDisks = value, known.Declarations, known.Disks

@@ -32,7 +32,8 @@ func restoreWithHeldLocks(r *auditRun) {
 	acquireLock(kept)
 	restore := r.takeBackup(source)
 	acquireLock(lost)
-	start := r.killRoles(source)
+	// A bridge or gateway that had seen the lost writes would fence the source.
+	start := r.killRoles(source, bridges, testbed.RoleGateway)
 	restore()
 	start()
 	r.waitForWrites()

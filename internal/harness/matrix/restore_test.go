@@ -208,6 +208,7 @@ var stepSeed, stepMoveAll = core.Step{Action: core.ActionSeed}, core.Step{Action
 func TestRestoredSolePrimaryReusesNoRevisionAndEndsWatches(t *testing.T) {
 	t.Run("source before a migration, twice from one backup", func(t *testing.T) {
 		s := startRestoreSite(t)
+		s.bed.Select(0, testbed.RoleBridge).Terminate() // A bridge would fence the source.
 		s.connectClients(s.Source.Endpoints, s.Source)
 		kept, lost, restore := s.takeBackup(testbed.RoleSource)
 		s.checkRestore(kept, s.checkRestore(kept, lost, restore), restore)
@@ -215,9 +216,16 @@ func TestRestoredSolePrimaryReusesNoRevisionAndEndsWatches(t *testing.T) {
 	t.Run("target after the retire", func(t *testing.T) {
 		s := startRestoreSite(t, stepSeed, stepMoveAll, core.Step{Action: core.ActionPromote},
 			core.Step{Action: core.ActionRetire})
-		s.bed.Select(0, testbed.RoleSource, testbed.RoleOrchestrator).Terminate()
+		s.bed.Select(0, testbed.RoleSource).Terminate()
 		s.connectClients(s.ListGateways(), s.Target)
-		s.checkRestore(s.takeBackup(testbed.RoleTarget))
+		kept, lost, restore := s.takeBackup(testbed.RoleTarget)
+		s.checkRestore(kept, lost, func() {
+			time.Sleep(3 * time.Second) // The bridges and the orchestrator see the lost writes, and fence the target.
+			restore()
+			s.completeSteps(core.Step{
+				Action: core.ActionRecover, Primary: s.Target.Name, Destroyed: s.Source.Name, LongestTTL: lockTTL,
+			})
+		})
 	})
 	t.Run("source while the target, which has the clients and the lost writes, is down", func(t *testing.T) {
 		s := startRestoreSite(t, stepSeed, stepMoveAll)
