@@ -15,7 +15,7 @@ revision has ended. `rollback all` no longer forces such a takeover while the ta
 used to excuse the pause of any member of either cluster, and now excuses only that.
 
 **Open:** if the source compacts a stray revocation by itself, and the target is lost before the detach, the takeover does not wait. The lease's TTL is then stored nowhere, so no wait is
-long enough. `TestTakeoverOutlastsALeaseWhoseRevocationIsCompacted` expects the failure. A misplaced replay stays in the same case.
+long enough. Only refusing the takeover would be safe, which was not built: a takeover cannot tell such a revision from any other that has been compacted, its own included. `TestTakeoverOutlastsALeaseWhoseRevocationIsCompacted` expects the failure. A misplaced replay stays in the same case.
 
 **Tests.** `TestHandoverWaitsOnlyForAMemberThatMayHaveLed` and `TestTakeoverOutlastsALeaseThatTheSourceHasRevoked` in `test/etcdmirror` (`external`),
 `TestRollbackIsNotForcedOntoASourceWithAnObstacle`, and the simulation's paused leaders with their mutations.

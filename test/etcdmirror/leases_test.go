@@ -192,15 +192,64 @@ func TestDirectLeaseIsMirrored(t *testing.T) {
 	}
 }
 
-// hookedCluster calls afterRevoke once, between a revocation and its answer.
+// hookedCluster calls its functions that are not nil, as if the caller were paused there.
 type hookedCluster struct {
 	etcd.Cluster
-	afterRevoke func()
+	afterLeaseCheck, beforeRevoke, afterRevoke func()
+}
+
+func callHook(hook func()) {
+	if hook != nil {
+		hook()
+	}
+}
+
+func (c hookedCluster) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if proto.Equal(request, protocol.NewStateRequest(1)) {
+		defer callHook(c.afterLeaseCheck)
+	}
+	return c.Cluster.Txn(ctx, request)
 }
 
 func (c hookedCluster) Revoke(ctx context.Context, leaseID int64) error {
-	defer c.afterRevoke()
+	callHook(c.beforeRevoke)
+	defer callHook(c.afterRevoke)
 	return c.Cluster.Revoke(ctx, leaseID)
+}
+
+// revokeAcrossHandover pauses a gateway at the hook that setHook sets, and returns why the source cannot follow.
+func revokeAcrossHandover(t *testing.T, setHook func(*hookedCluster, func())) error {
+	s, _ := startMirroredSite(t, 1)
+	lease, paused := s.grantLease(protocol.Lease{ID: 1, TTL: 60}), &etcd.Gateway{Site: s.connect().Site}
+	poll := func(ctx context.Context, index int) { paused.PollEpoch(ctx, sides[index]) }
+	var stopPolls func()
+	source := hookedCluster{Cluster: paused.Clusters[protocol.Source]}
+	setHook(&source, sync.OnceFunc(func() {
+		stopPolls()
+		s.handOver()
+		s.startTasks(len(sides), func(ctx context.Context, index int) {
+			time.Sleep(200 * time.Millisecond) // The call resumes before the polls.
+			poll(ctx, index)
+		})
+	}))
+	paused.Clusters[protocol.Source] = source
+	stopPolls = s.startTasks(len(sides), poll)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_ = paused.Revoke(ctx, lease.ID) // With a broken mirror it has no result.
+	standby := s.readState(protocol.Source)
+	_, err := standby.CheckStandby(standby.Epoch)
+	return err
+}
+
+func TestRevocationThatIsPausedAfterItsCheckKeepsTheMirror(t *testing.T) {
+	testsupport.RequireNoError(t,
+		revokeAcrossHandover(t, func(cluster *hookedCluster, hook func()) { cluster.afterLeaseCheck = hook }))
+}
+
+func TestRevocationThatIsPausedInFlightKeepsTheMirror(t *testing.T) {
+	err := revokeAcrossHandover(t, func(cluster *hookedCluster, hook func()) { cluster.beforeRevoke = hook })
+	testsupport.ExpectFailure(t, "bug-paused-gateway-breaks-rollback", err != nil, "%v", err)
 }
 
 func TestRevocationEndsOneLeaseAcrossAStep(t *testing.T) {
@@ -219,7 +268,7 @@ func TestRevocationEndsOneLeaseAcrossAStep(t *testing.T) {
 				step(s)
 			})
 			for side, cluster := range paused.Clusters {
-				paused.Clusters[side] = hookedCluster{cluster, afterRevoke}
+				paused.Clusters[side] = hookedCluster{Cluster: cluster, afterRevoke: afterRevoke}
 			}
 			s.startTasks(len(sides), func(ctx context.Context, index int) { paused.PollEpoch(ctx, sides[index]) })
 			err := paused.Revoke(t.Context(), lease.ID)

@@ -259,7 +259,7 @@ func (g *Gateway) checkLease(ctx context.Context, epoch protocol.Epoch, leaseID 
 
 // Revoke ends a lease. etcd cannot fence that, so one that arrives after a handover is a stray revision.
 func (g *Gateway) Revoke(ctx context.Context, leaseID int64) error {
-	hasExisted := false
+	hasExisted, isRechecked := false, false
 	// revokedEpoch is the one in which etcd has applied the revocation, or nil. Another could end the id's next lease.
 	var revokedEpoch *protocol.Epoch
 	return g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) error {
@@ -269,6 +269,7 @@ func (g *Gateway) Revoke(ctx context.Context, leaseID int64) error {
 		if epoch.Mode == protocol.ModeDraining {
 			return errRetry
 		}
+		start := g.Clock.GetTime()
 		exists, err := g.checkLease(ctx, epoch, leaseID)
 		switch {
 		case err != nil:
@@ -280,6 +281,10 @@ func (g *Gateway) Revoke(ctx context.Context, leaseID int64) error {
 		case revokedEpoch != nil:
 			return fmt.Errorf("%w: the next primary has a lease with this id", ErrUnknownOutcome)
 		case g.GetEpoch() != epoch:
+			return errRetry
+		case epoch.HasLink() && !isRechecked && g.Clock.GetTime()-start >= drainDuration:
+			// A whole drain may have passed. Under load every check is that slow, so it is repeated only once.
+			isRechecked = true
 			return errRetry
 		}
 		hasExisted = true
