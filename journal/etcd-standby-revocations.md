@@ -42,6 +42,10 @@ The first analysis would have let a takeover skip the proof, because it cannot w
 | Cancel a decided rollback by a compare-and-swap that races the seal | Not built. It needs a new log format, and does nothing for a lost target. The check before the drain leaves it only the faults that begin in the 0.2 s between that check and the seal. |
 | **Wait out the longest TTL among them** | Built. Such a lease can no longer be renewed, because the standby lacks it and the log excludes a detach. |
 
+The first version waited for every stray revocation. A simulated seed showed the cost: a client's late revocation of a lease of
+100 s reached the source just before a rollback, and all clients waited that long beside a healthy target. Now only the revisions
+up to the current term's proof count. A later revocation is a client's, or an expiry after the last acknowledged deadline.
+
 While the target works, `rollback all` no longer forces a takeover onto a source with such an obstacle. The source is
 detached instead, and no client notices.
 
@@ -62,8 +66,9 @@ transaction otherwise stops the cursor, by storing a negative revision. A bridge
 - A handover or takeover waits while a member of the standby is unreachable and has not been idle in the current term, as
   after the loss of its leader's machine. The operator can end that with `etcdctl member remove`, and `status` says so.
   A proxy that accepts connections for a stopped member has the same effect, and so does a hidden `/metrics`.
-- A takeover after a stray revocation blocks all clients for that lease's TTL. If a pause caused it, that is about as
-  long as the pause. A client's own late revocation can have any TTL.
+- A takeover after a stray revocation from before the proof blocks all clients for that lease's TTL. If a pause caused it,
+  that is about as long as the pause. A client's late revocation can have any TTL, and counts if it coincides with an
+  election of the source or a restart of the orchestrator. The simulation's deadline allows for such a wait.
 - If the standby's leader is paused between a rollback's preparation and its seal, the rollback is forced and waits as above.
 - Without a fault, a handover makes two or three more reads, and a takeover one.
 

@@ -396,9 +396,9 @@ func (c *checker) checkRenewals() {
 	}
 }
 
-// mayBeRevokedByStaleLeader reports whether the end of a lease that a client saw at time at may be etcd's own defect: the
-// primary's leader resumes from a pause, and revokes the leases that have expired in its memory, although its successor
-// has renewed them. TestResumedLeaderRevokesRenewedLeasesOnPlainEtcd in test/etcdmirror shows that.
+// mayBeRevokedByStaleLeader reports whether the end of a lease that a client saw at time at may be etcd's own defect:
+// the primary's leader resumes from a pause, and revokes the leases that have expired in its memory, although its
+// successor has renewed them. TestResumedLeaderRevokesRenewedLeasesOnPlainEtcd in test/etcdmirror shows that.
 func (c *checker) mayBeRevokedByStaleLeader(at time.Duration) bool {
 	const maxDeliveryDelay = 3 * time.Second
 	return slices.ContainsFunc(c.MemberPauses, func(pause faultRecord) bool {

@@ -335,9 +335,11 @@ func (s *simulation) finishMigration() {
 	if !s.hasFaults {
 		expectedCount = 24
 	}
+	var takeoverWait time.Duration
 	for handoverCount := 0; s.ctx.Err() == nil; s.sleep(s.drawDuration(400 * time.Millisecond)) {
+		takeoverWait = max(takeoverWait, s.getTakeoverWait())
 		switch {
-		case s.now > deadline:
+		case s.now > deadline+takeoverWait:
 			s.reportViolation("no progress: %+v", s.getSiteStatus())
 		case !s.hasFaults && (s.stepCounts["restore"] > 1 || s.getRecord().LastRecovery != ""):
 			s.reportViolation("disruption without a fault: %d restores; %s", s.stepCounts["restore"],

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 // formerLeader is the member of a cluster that has been paused while it led.
@@ -115,7 +116,8 @@ func (r scriptedRun) holdLease(duration time.Duration, inject func(leaseID int64
 	inject(leaseID)
 	r.startLoop(r.ctx, func() {
 		start := r.now
-		if ttls, err := gateway.Renew(r.withTimeout(r.ctx, requestTimeout), []int64{leaseID}); err == nil && ttls[0] > 0 {
+		ttls, err := gateway.Renew(r.withTimeout(r.ctx, requestTimeout), []int64{leaseID})
+		if err == nil && ttls[0] > 0 {
 			deadline = start + ttl
 		}
 		r.sleep(500 * time.Millisecond)
@@ -141,6 +143,7 @@ func TestRevocationOnTheSourceEndsNoLiveLease(t *testing.T) {
 			r.abandonCluster(protocol.Target, true)
 		},
 		"takeover after a revocation": func(r scriptedRun, leaseID int64) {
+			r.startElection(protocol.Source, r.latency)
 			_ = r.clusters[protocol.Source].revokeLease(leaseID)
 			r.abandonCluster(protocol.Target, true)
 		},
@@ -153,6 +156,50 @@ func TestRevocationOnTheSourceEndsNoLiveLease(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTakeoverDoesNotWaitForAClientsLateRevocation(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep, promoteStep)
+		_ = r.clusters[protocol.Source].revokeLease(r.grantLease(r.gateways[0].Gateway, longTTL))
+		r.abandonCluster(protocol.Target, true)
+		r.sleep(time.Second)
+		r.putKey("key", "value", 0)
+	})
+}
+
+func TestPromoteOutlastsALeaseThatIsShorterOnTheStandby(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep)
+		// This stands for a late grant, or for an id that a gateway of v0.3.0 has reused.
+		_, _ = r.simulation.grantLease(protocol.Target, protocol.Lease{ID: 1, TTL: minTTL}, modelLease{})
+		ctx, start := context.WithValue(r.ctx, grantCallKey{}, &grantCall{}), r.now
+		lease, err := r.gateways[0].Grant(ctx, protocol.Lease{ID: 1, TTL: 10})
+		r.runSteps(promoteStep)
+		deadline := start + time.Duration(lease.TTL)*time.Second
+		r.sleep(max(0, deadline-r.now-tickInterval))
+		if err != nil || r.now < deadline && len(r.clusters[protocol.Target].listLeaseKeys(lease.ID)) == 0 {
+			r.reportFailure("two holders: lease %x was promised until %v, with error %v", lease.ID, deadline, err)
+		}
+	})
+}
+
+// getTakeoverWait returns longTTL if a pending takeover may have to outlast that, and otherwise 0. A director that has
+// no proof from before a client's late revocation cannot tell it from a former leader's.
+func (s *simulation) getTakeoverWait() time.Duration {
+	source := s.clusters[protocol.Source]
+	state := source.getState(protocol.Source)
+	if s.getRecord().Transition.Kind != replication.ForcedRollback || !state.HasStrayRevision() {
+		return 0
+	}
+	common := &model{history: source.history[:state.GetLastCommonRevision()+1]}
+	response, _ := common.executeTxn(protocol.NewLeasesRequest())
+	anchors, _ := protocol.ParseLeases(response)
+	isLost := func(anchor protocol.Lease) bool { return anchor.TTL == longTTL && source.leases[anchor.ID].ttl == 0 }
+	if !slices.ContainsFunc(anchors, isLost) {
+		return 0
+	}
+	return longTTL * time.Second
 }
 
 func TestTakeoverRevertsAReplayThatFollowsItsCheck(t *testing.T) {

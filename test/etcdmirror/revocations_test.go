@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/harness/scenario"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
@@ -139,6 +140,7 @@ func measureTakeover(t *testing.T, ttl time.Duration, shouldCompact bool) time.D
 		_, err = source.Compact(t.Context(), revoked.Header.Revision)
 	}
 	testsupport.RequireNoError(t, err)
+	s.director = &etcd.Director{Site: s.director.Site} // It cannot tell this revocation from a former leader's.
 	s.runTransition(replication.ForcedRollback, protocol.Source, replication.ModeAsync)
 	return time.Since(start)
 }

@@ -100,7 +100,7 @@ func (a *Adapter) openSite(ctx context.Context) bool {
 	defer a.mutex.Unlock()
 	a.ctx, a.connections, a.openErr = ctx, connections, err
 	if err == nil {
-		a.director.Site, a.director.sharedIdleTerms = connections.Site, &processIdleTerms
+		a.director.Site, a.director.sharedProofs = connections.Site, &processProofs
 		a.monitor = NewMonitor(connections.Site, [2]kv.ClusterName{a.site.Source.Name, a.site.Target.Name})
 	}
 	for _, server := range a.servers {

@@ -102,8 +102,8 @@ func (s Site) listEndedLeases(ctx context.Context, side protocol.Side) (endedIDs
 	return endedIDs, err
 }
 
-// waitForShortLeases returns once each of leaseIDs has ended or has a key, except those that it returns, whose TTL is too
-// long to wait for.
+// waitForShortLeases returns once each of leaseIDs has ended or has a key, except those that it returns, whose TTL is
+// too long to wait for.
 func (s Site) waitForShortLeases(ctx context.Context, side protocol.Side, leaseIDs []int64) (longIDs []int64, _ error) {
 	for pendingIDs := range slices.Chunk(leaseIDs, protocol.MaxAnchorCount) {
 		for len(pendingIDs) > 0 {

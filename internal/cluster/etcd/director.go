@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,13 +29,13 @@ type Director struct {
 	lastDrain atomic.Pointer[drain]
 	// generationWait outlasts the calls of AcceptGeneration, which the orchestrator repeats.
 	generationWait atomic.Pointer[generationWait]
-	// renewedNumber is that of the last epoch whose cleanup has renewed the leases. A repetition would extend them again.
+	// renewedNumber is that of the last epoch whose cleanup has renewed the leases. Each renewal extends dead ones.
 	renewedNumber atomic.Uint64
-	// idleMembers is indexed by side.
-	idleMembers [2]idleMembers
-	// idleTerms holds by address the latest raftTerm during which a member was idle, unless sharedIdleTerms does.
-	idleTerms       sync.Map
-	sharedIdleTerms *sync.Map
+	// ownProofs is used unless sharedProofs is set.
+	ownProofs    idleProofs
+	sharedProofs *idleProofs
+	// obstacles holds by side the last result of CheckMembers, as a string.
+	obstacles [2]atomic.Value
 }
 
 type generationWait struct {
@@ -162,7 +161,7 @@ func (d *Director) doWork(ctx context.Context, work protocol.Work, epoch protoco
 	case protocol.WorkAnchorLeases:
 		return d.AnchorLeases(ctx, epoch)
 	case protocol.WorkCheckMembers:
-		_, err := d.readIdleState(ctx, epoch.Primary.GetOther())
+		_, _, err := d.readIdleState(ctx, epoch.Primary.GetOther())
 		return err
 	case protocol.WorkPrepareTakeover:
 		return d.prepareTakeover(ctx, epoch)
@@ -226,7 +225,7 @@ func (d *Director) awaitDrain(ctx context.Context, epoch protocol.Epoch) error {
 	if err := d.waitForStandby(ctx, epoch); err != nil {
 		return err
 	}
-	standby, err := d.readIdleState(ctx, epoch.Primary.GetOther())
+	standby, _, err := d.readIdleState(ctx, epoch.Primary.GetOther())
 	if err != nil {
 		return err
 	}

@@ -28,33 +28,41 @@ func getRaftTerm(state protocol.State) raftTerm {
 	return raftTerm{uint64(state.Migration), state.ClusterID, uint64(state.Epoch.Seed), state.Term}
 }
 
-// processIdleTerms is the Director.sharedIdleTerms of every Adapter. An orchestrator that becomes the leader thus has
-// the proofs that it has collected as a follower.
-var processIdleTerms sync.Map
-
-// idleMembers is what a director knows about the members of one cluster.
-type idleMembers struct {
-	mutex sync.Mutex
-	// provenTerm is the latest during which all were idle.
-	provenTerm raftTerm
-	// obstacle is the last result of CheckMembers.
-	obstacle string
+// idleProof says that every member has been idle during term, before revision was read. Each later revocation in that
+// term is a client's, or follows the lease's last deadline.
+type idleProof struct {
+	term     raftTerm
+	revision int64
 }
+
+type clusterKey struct {
+	side protocol.Side
+	id   uint64
+}
+
+// idleProofs is what is known about the members.
+type idleProofs struct {
+	// members holds by address the latest raftTerm during which a member was idle, and clusters holds by clusterKey the
+	// latest idleProof.
+	members, clusters sync.Map
+}
+
+// processProofs is the Director.sharedProofs of every Adapter. An orchestrator that becomes the leader thus has the
+// proofs that it has collected as a follower.
+var processProofs idleProofs
 
 // CheckMembers proves the members of side idle in each term, until ctx ends. A member that stops answering later in
 // that term then delays no handover.
 func (d *Director) CheckMembers(ctx context.Context, side protocol.Side) {
-	for known := &d.idleMembers[side]; ; {
+	for {
 		obstacle := ""
-		switch state, err := d.readIdleState(ctx, side); {
+		switch state, _, err := d.readIdleState(ctx, side); {
 		case err != nil:
 			obstacle = err.Error()
 		case state.HasStrayRevision():
 			obstacle = fmt.Sprintf("the %s has revisions of its own", side)
 		}
-		known.mutex.Lock()
-		known.obstacle = obstacle
-		known.mutex.Unlock()
+		d.obstacles[side].Store(obstacle)
 		if d.Clock.Sleep(ctx, memberCheckInterval) != nil {
 			return
 		}
@@ -63,41 +71,43 @@ func (d *Director) CheckMembers(ctx context.Context, side protocol.Side) {
 
 // GetObstacle returns what would delay side from becoming the primary, as CheckMembers last saw it, or "".
 func (d *Director) GetObstacle(side protocol.Side) string {
-	known := &d.idleMembers[side]
-	known.mutex.Lock()
-	defer known.mutex.Unlock()
-	return known.obstacle
+	obstacle, _ := d.obstacles[side].Load().(string)
+	return obstacle
 }
 
-// readIdleState returns a state of side that was read after every member had been idle during its term.
-func (d *Director) readIdleState(ctx context.Context, side protocol.Side) (protocol.State, error) {
-	known := &d.idleMembers[side]
-	for {
-		known.mutex.Lock()
-		provenTerm := known.provenTerm
-		known.mutex.Unlock()
+// readIdleState returns a state of side that has every revocation which its members had queued, and the proof of that.
+func (d *Director) readIdleState(ctx context.Context, side protocol.Side) (protocol.State, idleProof, error) {
+	proofs := cmp.Or(d.sharedProofs, &d.ownProofs)
+	for provenTerm := (raftTerm{}); ; {
 		state, err := d.ReadState(ctx, side, 0)
-		if err != nil || getRaftTerm(state) == provenTerm || state.Term >= protocol.UnfencedTerm {
-			return state, err // v2 has no such queue.
+		if err != nil || state.Term >= protocol.UnfencedTerm {
+			return state, idleProof{}, err // v2 has no such queue.
 		}
-		if err := d.proveMembersIdle(ctx, side, getRaftTerm(state)); err != nil {
-			return state, err
+		key, term := clusterKey{side, state.ClusterID}, getRaftTerm(state)
+		stored, _ := proofs.clusters.Load(key)
+		if proof, _ := stored.(idleProof); proof.term == term && proof.revision <= state.Revision {
+			return state, proof, nil
 		}
-		known.mutex.Lock()
-		known.provenTerm = getRaftTerm(state)
-		known.mutex.Unlock()
+		if proof := (idleProof{term, state.Revision}); term == provenTerm {
+			proofs.clusters.Store(key, proof)
+			return state, proof, nil
+		}
+		if err := d.proveMembersIdle(ctx, proofs, side, term); err != nil {
+			return state, idleProof{}, err
+		}
+		provenTerm = term
 	}
 }
 
 // proveMembersIdle checks the members that have not been idle since side was seen in term.
-func (d *Director) proveMembersIdle(ctx context.Context, side protocol.Side, term raftTerm) (failure error) {
+func (d *Director) proveMembersIdle(ctx context.Context, proofs *idleProofs, side protocol.Side, term raftTerm,
+) (failure error) {
 	addresses, err := d.Clusters[side].ListMembers(ctx)
 	if err != nil {
 		return fmt.Errorf("list the members of the %s: %w", side, err)
 	}
-	idleTerms := cmp.Or(d.sharedIdleTerms, &d.idleTerms)
 	for _, address := range addresses {
-		if known, _ := idleTerms.Load(address); known == term {
+		if known, _ := proofs.members.Load(address); known == term {
 			continue
 		}
 		if err := checkIdle(ctx, d.Clusters[side], address); err != nil {
@@ -105,7 +115,7 @@ func (d *Director) proveMembersIdle(ctx context.Context, side protocol.Side, ter
 				"remove it with etcdctl member remove", address, side, err)
 			continue
 		}
-		idleTerms.Store(address, term)
+		proofs.members.Store(address, term)
 	}
 	return failure
 }

@@ -13,15 +13,16 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
 
-// prepareTakeover returns nil once no holder relies on a lease that the source has revoked or may yet revoke, and no
+// prepareTakeover returns nil once no holder relies on a lease that a former leader of the source may revoke, and no
 // client can see a misplaced replay. The decided takeover excludes a detach, so no renewal of such a lease succeeds.
 func (d *Director) prepareTakeover(ctx context.Context, epoch protocol.Epoch) error {
 	var effects protocol.StrayEffects
 	for scanned := int64(0); ; {
-		state, err := d.readIdleState(ctx, protocol.Source)
+		state, proof, err := d.readIdleState(ctx, protocol.Source)
 		if err != nil || state.Epoch != epoch {
 			return err // The step's own guard refuses another epoch.
 		}
+		effects.LastSuspectRevision = proof.revision
 		after := max(scanned, state.GetLastCommonRevision())
 		ttl, head, err := d.scanStrayEffects(ctx, &effects, after, state.Revision)
 		if err != nil {
@@ -38,7 +39,7 @@ func (d *Director) prepareTakeover(ctx context.Context, epoch protocol.Epoch) er
 }
 
 // scanStrayEffects adds the source's revisions from after+1 through head, unless they are compacted. It returns the
-// longest TTL of a lease that a stray one has ended, or 0, and the last revision that it has covered.
+// longest TTL of a lease that a suspect one has ended, or 0, and the last revision that it has covered.
 func (s Site) scanStrayEffects(ctx context.Context, effects *protocol.StrayEffects, after, head int64,
 ) (longestTTL, last int64, err error) {
 	source := s.Clusters[protocol.Source]

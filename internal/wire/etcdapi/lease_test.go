@@ -214,7 +214,7 @@ func TestLateGrantAnswersOnlyTheRemainingTTL(t *testing.T) {
 			connection := connectInMemory(t, &test.service).ActiveConnection()
 			granted, err := pb.NewLeaseClient(connection).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 5})
 			remaining := time.Until(test.service.deadline)
-			if granted.GetTTL() != test.expectedTTL || err == nil && remaining < time.Duration(granted.TTL)*time.Second {
+			if granted.GetTTL() != test.expectedTTL || err == nil && remaining.Seconds() < float64(granted.TTL) {
 				t.Errorf("%s: the grant returned TTL %d and error %v with %v left, expected TTL %d", name,
 					granted.GetTTL(), err, remaining, test.expectedTTL)
 			}

@@ -51,13 +51,15 @@ func (s State) guardCursor(operations []*pb.RequestOp) []*pb.RequestOp {
 
 // StrayEffects is what a takeover must repair. The zero value has nothing.
 type StrayEffects struct {
+	// LastSuspectRevision is the last that may be a former leader's revocation.
+	LastSuspectRevision int64
 	// MisplacedRevision is that of a misplaced replay with clients' events, or 0.
 	MisplacedRevision int64
-	// misplacedKeys maps each key of it that no later revision has changed to its mod_revision, or to 0 if it is deleted.
+	// misplacedKeys maps each of its keys that is unchanged since to its mod_revision, or to 0 if it is deleted.
 	misplacedKeys map[string]int64
 }
 
-// Add takes the standby's next revision. It returns the read of the anchors that a stray revision has deleted, which
+// Add takes the standby's next revision. It returns the read of the anchors that a suspect one has deleted, which
 // ParseTTLs decodes, or nil.
 func (e *StrayEffects) Add(revision Revision) (*pb.TxnRequest, error) {
 	var cursor Cursor
@@ -73,7 +75,7 @@ func (e *StrayEffects) Add(revision Revision) (*pb.TxnRequest, error) {
 		}
 		delete(e.misplacedKeys, string(event.Kv.Key))
 	}
-	if cursor == (Cursor{}) && len(anchorReads) > 0 {
+	if cursor == (Cursor{}) && len(anchorReads) > 0 && revision.Number <= e.LastSuspectRevision {
 		return &pb.TxnRequest{Success: anchorReads}, nil
 	}
 	if events := revision.GetClientEvents(); cursor.Revision > 0 && cursor.Revision != revision.Number &&
