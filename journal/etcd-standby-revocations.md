@@ -74,5 +74,6 @@ transaction otherwise stops the cursor, by storing a negative revision. A bridge
 
 ## Evidence
 
-The simulation pauses the standby's leader 844 times in its 720 seeds, and reverts 17 replays. It does not pause a cluster whose
-handover has been decided.
+The simulation pauses the standby's leader 827 times in its 720 seeds, and reverts 29 replays. It does not pause a cluster whose
+handover has been decided, or compact a stray revocation. Random seeds caught too few of the mutations in time, so scripts in
+`paused_leader_test.go` reach each rule directly.

@@ -6,7 +6,7 @@
 
 **Fix.** A check that has taken as long as a drain is repeated once. The script then broke 1 of 24 promotes.
 
-**Open:** a pause between that test and the socket, or a delay in the network. It costs a seed, and no data.
+**Open:** a pause between that test and the socket, or a delay in the network. It costs a seed, and no data. It is known issue E25.
 
 | Option | Against it |
 |---|---|
