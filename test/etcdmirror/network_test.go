@@ -263,6 +263,10 @@ func (c connection) OpenReader(ctx context.Context, after int64) etcd.Reader {
 	return &modelReader{c, ctx, after}
 }
 
+func (c connection) OpenMirrorReader(ctx context.Context, after int64) etcd.Reader {
+	return c.OpenReader(ctx, after)
+}
+
 func (c connection) OpenWatch(ctx context.Context, after int64, _ bool) etcd.Reader {
 	return c.OpenReader(ctx, after)
 }

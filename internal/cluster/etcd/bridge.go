@@ -138,7 +138,7 @@ func (b *Bridge) isCursorCompacted(ctx context.Context, standby protocol.Side, p
 
 func (b *Bridge) sendReplays(ctx context.Context, standby protocol.Side, mirror *protocol.Mirror) error {
 	primary := b.Clusters[standby.GetOther()]
-	reader := primary.OpenReader(ctx, mirror.GetPosition())
+	reader := primary.OpenMirrorReader(ctx, mirror.GetPosition())
 	defer reader.Close()
 	countKeys, leases := newKeyCounter(ctx, primary), &leasePreparer{Site: b.Site, standby: standby}
 	var unadded []protocol.Revision

@@ -53,6 +53,8 @@ type Client struct {
 	// v2Nodes holds the node behind each member's address. It is nil for etcd.
 	v2Nodes   map[string]*v2Node
 	v2Writers writerPool
+
+	snapshotBackoff snapshotBackoff
 }
 
 // NewClient returns a client of the members at addresses, which are host:port pairs. It probes them until Close.
@@ -170,14 +172,21 @@ func (c *Client) WriteSnapshot(ctx context.Context, output io.Writer) error {
 		return err
 	}
 	endCall() // A long copy must outlast an election or a stall, which cancel the member's other calls.
+	readContext, cancel := context.WithTimeout(ctx, snapshotIdleTimeout)
+	defer cancel()
+	if _, err := selected.readHeader(readContext); err != nil {
+		return err
+	}
+	return selected.copySnapshot(ctx, output)
+}
+
+// copySnapshot writes to output a snapshot that holds every write which the member has applied.
+func (m *member) copySnapshot(ctx context.Context, output io.Writer) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timer := time.AfterFunc(snapshotIdleTimeout, cancel)
 	defer timer.Stop()
-	if _, err := selected.readHeader(ctx); err != nil {
-		return err
-	}
-	stream, err := pb.NewMaintenanceClient(selected).Snapshot(ctx, &pb.SnapshotRequest{})
+	stream, err := pb.NewMaintenanceClient(m).Snapshot(ctx, &pb.SnapshotRequest{})
 	for err == nil {
 		var response *pb.SnapshotResponse
 		if response, err = stream.Recv(); err == nil {

@@ -39,6 +39,8 @@ type Cluster interface {
 	Freeze(ctx context.Context, standby protocol.State) error
 	// OpenReader starts to read the whole keyspace's revisions after the given one.
 	OpenReader(ctx context.Context, after int64) Reader
+	// OpenMirrorReader is OpenReader for a caller that must catch up with any backlog. Read may first wait long.
+	OpenMirrorReader(ctx context.Context, after int64) Reader
 	// OpenWatch is OpenReader for clients' watches. It continues at a compaction's revision. withPrevious adds PrevKv.
 	OpenWatch(ctx context.Context, after int64, withPrevious bool) Reader
 }

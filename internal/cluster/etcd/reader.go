@@ -2,27 +2,21 @@ package etcd
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/semaphore"
-	"google.golang.org/protobuf/proto"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/kv"
 )
 
+// maxResponseCount and maxQueuedBytes bound the responses that wait for Read. A larger one waits alone.
 const (
-	// catchUpRevisionCount is what etcd sends to a lagging watch in one round. A round takes at least 100 ms.
-	catchUpRevisionCount = 1000
-	// maxWatchCount bounds the staggered watches that share a round.
-	maxWatchCount = 16
-	// maxResponseCount and maxQueuedBytes bound the watch responses that wait for Read. A larger one waits alone.
 	maxResponseCount = 1024
 	maxQueuedBytes   = 16 << 20
 )
@@ -30,8 +24,6 @@ const (
 type queuedResponse struct {
 	revisions []protocol.Revision
 	size      int64
-	// isLive means that the response and the one before it had the member's current revision.
-	isLive bool
 }
 
 // CompactedError ends a Reader. It matches rpctypes.ErrGRPCCompacted.
@@ -46,242 +38,134 @@ func (e CompactedError) Error() string {
 
 func (e CompactedError) Unwrap() error { return rpctypes.ErrGRPCCompacted }
 
-// watchReader reads one member's history with watches.
-type watchReader struct {
-	member *member
+// readerOptions says what a historyReader reads.
+type readerOptions struct {
+	// keys is nil for all keys.
+	keys *kv.KeyRange
+	// isForClients continues at a compaction's revision, where the member's release can.
+	isForClients bool
 	// withPrevious costs the member a read for each event.
 	withPrevious bool
-	// mayOmitDeletes is true if a lagging watch may silently omit the deletes of the last compaction's revision.
-	mayOmitDeletes bool
-	// isImported is true for v2, whose snapshot may come from a release that has dropped those deletes.
+	// mayUseSnapshot reads a long backlog from a snapshot.
+	mayUseSnapshot bool
+}
+
+// historyReader reads a cluster's history in rounds, each of which uses one member. See journal/etcd-backlog.md.
+type historyReader struct {
+	readerOptions
+	client *Client
+	// isImported is true for v2, whose snapshot may come from a release that has dropped a compaction's deletes.
 	isImported bool
-	// ctx ends when the member fails, or with endCall.
-	ctx     context.Context
-	endCall func()
+	// after is the last revision that was queued. It and the next two fields belong to the goroutine of run.
+	after int64
+	// isFragmented follows a response over gRPC's limit of 2 GiB. etcd needs quadratic time to split one.
+	isFragmented bool
+	// hasSlowScan is true if the last round has shown that a watch is too slow for the backlog.
+	hasSlowScan bool
+	cancel      context.CancelFunc
 	// responses is closed once err is set.
 	responses chan queuedResponse
 	err       error
 	freeBytes *semaphore.Weighted
+	// idleSignal gets a signal from each Read that finds no response.
+	idleSignal chan struct{}
 }
 
 // OpenReader implements Cluster.
 func (c *Client) OpenReader(ctx context.Context, after int64) Reader {
-	return c.openReader(ctx, after, false, false)
+	return c.openReader(ctx, after, readerOptions{})
+}
+
+// OpenMirrorReader implements Cluster.
+func (c *Client) OpenMirrorReader(ctx context.Context, after int64) Reader {
+	return c.openReader(ctx, after, readerOptions{mayUseSnapshot: true})
 }
 
 // OpenWatch implements Cluster.
 func (c *Client) OpenWatch(ctx context.Context, after int64, withPrevious bool) Reader {
-	return c.openReader(ctx, after, true, withPrevious)
+	return c.openReader(ctx, after, readerOptions{isForClients: true, withPrevious: withPrevious})
 }
 
-func (c *Client) openReader(ctx context.Context, after int64, isForClients, withPrevious bool) Reader {
-	reader := c.newReader(ctx, isForClients, withPrevious)
-	go func() {
-		defer close(reader.responses)
-		if reader.err == nil && reader.isImported {
-			// One watch of v2 catches up fast enough. A revision bump has no event.
-			reader.err = reader.readRange(kv.Prefix(""), after)
+func (c *Client) openReader(ctx context.Context, after int64, options readerOptions) Reader {
+	r := &historyReader{readerOptions: options, client: c, isImported: c.v2Nodes != nil, after: after,
+		responses: make(chan queuedResponse, maxResponseCount), freeBytes: semaphore.NewWeighted(maxQueuedBytes),
+		idleSignal: make(chan struct{}, 1)}
+	ctx, r.cancel = context.WithCancel(ctx)
+	go r.run(ctx)
+	return r
+}
+
+func (r *historyReader) run(ctx context.Context) {
+	defer close(r.responses)
+	for r.err == nil {
+		r.err = r.readRound(ctx)
+		if status.Code(r.err) == codes.ResourceExhausted && !r.isImported && !r.isFragmented {
+			r.isFragmented, r.err = true, nil
 		}
-		for reader.err == nil {
-			after, reader.err = reader.readRound(reader.ctx, after)
-		}
-	}()
-	return reader
+	}
 }
 
-// newReader sets the reader's err if there is no member.
-func (c *Client) newReader(ctx context.Context, isForClients, withPrevious bool) *watchReader {
-	reader := &watchReader{responses: make(chan queuedResponse, maxResponseCount),
-		withPrevious: withPrevious, isImported: c.v2Nodes != nil, freeBytes: semaphore.NewWeighted(maxQueuedBytes)}
-	reader.ctx, reader.member, reader.endCall, reader.err = c.beginCall(ctx)
-	if reader.err == nil && !reader.isImported {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		reader.mayOmitDeletes = !isForClients || hasCompactionBug(reader.member.status.Version)
+// readRound reads a backlog, or else follows the cluster until the reader has fallen behind again.
+func (r *historyReader) readRound(ctx context.Context) error {
+	callContext, selected, endCall, err := r.client.beginCall(ctx)
+	if err != nil {
+		return err
 	}
-	return reader
+	defer endCall()
+	current := r.newMemberReader(callContext, selected)
+	if r.isImported {
+		// One watch of v2 catches up fast enough, and delays no write. A revision bump has no event.
+		return current.watchRange(noLastRevision)
+	}
+	header, err := current.readHead(0)
+	switch {
+	case err != nil:
+		return err
+	case header.Revision-r.after > maxLeaderBacklog:
+		return r.readBacklog(ctx, selected, header)
+	case r.keys != nil:
+		return current.watchRange(noLastRevision)
+	}
+	r.hasSlowScan = false
+	return current.watchAllKeys(header.Revision, noLastRevision)
 }
 
-func (r *watchReader) Close() {
-	if r.endCall != nil {
-		r.endCall()
+// queueRevisions waits until there is room for revisions, which take size bytes.
+func (r *historyReader) queueRevisions(ctx context.Context, revisions []protocol.Revision, size int) error {
+	queued := queuedResponse{revisions, min(int64(size), maxQueuedBytes)}
+	if err := r.freeBytes.Acquire(ctx, queued.size); err != nil {
+		return err
 	}
+	r.responses <- queued
+	r.after = revisions[len(revisions)-1].Number
+	return ctx.Err() // A caller must learn that the member has failed meanwhile, because it may have been restored.
+}
+
+func (r *historyReader) Close() {
+	r.cancel()
 	for range r.responses {
 		// The goroutine closes the channel when it ends.
 	}
 }
 
-func (r *watchReader) Read(_ context.Context, timeout time.Duration) ([]protocol.Revision, error) {
-	taken, err := r.takeQueued(timeout)
-	if len(taken.revisions) > 0 && r.mayOmitDeletes && !taken.isLive {
-		first := taken.revisions[0].Number
-		if _, err = r.readHead(r.ctx, first-1); errors.Is(err, rpctypes.ErrGRPCCompacted) {
-			err = CompactedError{FirstRevision: first + 1}
-		}
+// Read waits for one response, and adds those that are queued behind it.
+func (r *historyReader) Read(_ context.Context, timeout time.Duration) ([]protocol.Revision, error) {
+	if len(r.responses) == 0 {
+		wakeup.SendSignal(r.idleSignal)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return taken.revisions, nil
-}
-
-// takeQueued waits for one response, and adds those that are queued behind it.
-func (r *watchReader) takeQueued(timeout time.Duration) (taken queuedResponse, err error) {
+	var taken queuedResponse
 	select {
 	case <-time.After(timeout):
-		return taken, nil
+		return nil, nil
 	case taken = <-r.responses:
 	}
 	if taken.revisions == nil {
-		return taken, r.err
+		return nil, r.err
 	}
 	for range len(r.responses) {
 		next := <-r.responses
-		taken = queuedResponse{append(taken.revisions, next.revisions...), taken.size + next.size,
-			taken.isLive && next.isLive}
+		taken = queuedResponse{append(taken.revisions, next.revisions...), taken.size + next.size}
 	}
 	r.freeBytes.Release(taken.size)
-	return taken, nil
-}
-
-// readHead returns the member's revision. It fails if the revision readable has been compacted.
-func (r *watchReader) readHead(ctx context.Context, readable int64) (int64, error) {
-	response, err := r.countKey(ctx, []byte(protocol.ReservedStart), readable)
-	return response.GetHeader().GetRevision(), err
-}
-
-// countKey asks the member whether it had key at revision.
-func (r *watchReader) countKey(ctx context.Context, key []byte, revision int64) (*pb.RangeResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	request := &pb.RangeRequest{Key: key, Revision: revision, Serializable: true, CountOnly: true}
-	return pb.NewKVClient(r.member).Range(ctx, request)
-}
-
-// readRound queues revisions after the given one, and returns the last. One lagging watch gets too few revisions a
-// second to catch up with a busy cluster, so a backlog is read by watches whose start revisions are staggered.
-func (r *watchReader) readRound(ctx context.Context, after int64) (int64, error) {
-	head, err := r.readHead(ctx, 0)
-	if err != nil {
-		return after, err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	streams := make([]pb.Watch_WatchClient, min(max(head-after, 0)/catchUpRevisionCount+1, maxWatchCount))
-	closeStream := make([]context.CancelFunc, len(streams))
-	for index := range streams {
-		streamContext, cancelStream := context.WithCancel(ctx)
-		closeStream[index] = cancelStream
-		streams[index], err = r.openWatch(streamContext, kv.Prefix(""), after+1+int64(index)*catchUpRevisionCount)
-		if err != nil {
-			return after, err
-		}
-	}
-	for index, stream := range streams {
-		isLast, end := index == len(streams)-1, after+catchUpRevisionCount
-		for isSynced := false; isLast || after < end; {
-			response, err := stream.Recv()
-			if err != nil {
-				return after, err
-			}
-			revisions, err := splitRevisions(response, after)
-			if err != nil {
-				return after, err
-			}
-			if !isLast {
-				revisions = revisions[:min(int64(len(revisions)), end-after)]
-			}
-			if len(revisions) == 0 {
-				continue
-			}
-			isLive := isSynced && revisions[0].Number == response.Header.Revision
-			if err := r.queueResponse(revisions, response, isLive); err != nil {
-				return after, err
-			}
-			after += int64(len(revisions))
-			isSynced = after == response.Header.Revision
-			if isLast && response.Header.Revision-after > catchUpRevisionCount {
-				return after, nil
-			}
-		}
-		closeStream[index]() // etcd would go on sending, and then retry a blocked watch every 10 ms.
-	}
-	return after, nil
-}
-
-func (r *watchReader) queueResponse(revisions []protocol.Revision, response *pb.WatchResponse, isLive bool) error {
-	if err := r.checkPreviousValues(response); err != nil {
-		return err
-	}
-	size := min(int64(proto.Size(response)), maxQueuedBytes)
-	if err := r.freeBytes.Acquire(r.ctx, size); err != nil {
-		return err
-	}
-	r.responses <- queuedResponse{revisions, size, isLive}
-	return nil
-}
-
-// checkPreviousValues fails if response lacks previous values that the member has. etcd records prev_kv only after it
-// has started a watch, and decides for a whole response. See journal/bugs/bug-etcd-watch-lacks-previous-values.md.
-func (r *watchReader) checkPreviousValues(response *pb.WatchResponse) error {
-	hasPrevious := func(event *mvccpb.Event) bool { return event.PrevKv != nil }
-	if !r.withPrevious || r.isImported || slices.ContainsFunc(response.Events, hasPrevious) {
-		return nil
-	}
-	for _, event := range slices.Backward(response.Events) {
-		if event.Kv.CreateRevision == event.Kv.ModRevision {
-			continue
-		}
-		switch previous, err := r.countKey(r.ctx, event.Kv.Key, event.Kv.ModRevision-1); {
-		case errors.Is(err, rpctypes.ErrGRPCCompacted):
-			return nil
-		case err != nil:
-			return err
-		case previous.Count > 0:
-			return fmt.Errorf("the watch has omitted the previous values of revision %d", event.Kv.ModRevision)
-		}
-	}
-	return nil
-}
-
-func (r *watchReader) openWatch(ctx context.Context, keys kv.KeyRange, start int64) (pb.Watch_WatchClient, error) {
-	stream, err := pb.NewWatchClient(r.member).Watch(ctx)
-	if err != nil {
-		return nil, err
-	}
-	create := &pb.WatchCreateRequest{Key: keys.Key, RangeEnd: keys.End, StartRevision: start, PrevKv: r.withPrevious}
-	return stream, stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}})
-}
-
-// splitRevisions groups the events of response, which must continue without a gap after the given revision.
-func splitRevisions(response *pb.WatchResponse, after int64) ([]protocol.Revision, error) {
-	revisions, err := groupEvents(response)
-	if err != nil {
-		return nil, fmt.Errorf("watch after revision %d: %w", after, err)
-	}
-	for _, revision := range revisions {
-		after++
-		if revision.Number != after {
-			return nil, fmt.Errorf("the watch went from revision %d to %d: %w", after-1, revision.Number,
-				CompactedError{FirstRevision: revision.Number})
-		}
-	}
-	return revisions, nil
-}
-
-func groupEvents(response *pb.WatchResponse) (revisions []protocol.Revision, err error) {
-	if response.CompactRevision != 0 {
-		return nil, CompactedError{FirstRevision: response.CompactRevision}
-	}
-	if response.Canceled {
-		return nil, fmt.Errorf("etcd cancelled it: %q", response.CancelReason)
-	}
-	for _, event := range response.Events {
-		if number := event.Kv.ModRevision; len(revisions) == 0 || number != revisions[len(revisions)-1].Number {
-			revisions = append(revisions, protocol.Revision{Number: number})
-		}
-		current := &revisions[len(revisions)-1]
-		current.Events = append(current.Events, event)
-	}
-	return revisions, nil
+	return taken.revisions, nil
 }

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
@@ -28,38 +30,33 @@ func (c *Client) CanWatchRanges() bool { return !hasCompactionBug(c.GetStatus().
 
 // OpenRangeWatch is OpenWatch for keys alone. It omits the revisions without an event, except for the member's latest.
 func (c *Client) OpenRangeWatch(ctx context.Context, keys kv.KeyRange, after int64, withPrevious bool) Reader {
-	reader := c.newReader(ctx, true, withPrevious)
-	go func() {
-		defer close(reader.responses)
-		if reader.err == nil && reader.mayOmitDeletes {
-			reader.err = errNoProgress
-		}
-		if reader.err == nil {
-			reader.err = reader.readRange(keys, after)
-		}
-	}()
-	return reader
+	return c.openReader(ctx, after, readerOptions{keys: &keys, isForClients: true, withPrevious: withPrevious})
 }
 
-func (r *watchReader) readRange(keys kv.KeyRange, after int64) error {
+// watchRange queues revisions from one watch, until it has reached last.
+func (r *memberReader) watchRange(last int64) error {
+	if r.mayOmitDeletes {
+		return errNoProgress
+	}
 	var startErr error
 	if r.isImported {
-		if _, startErr = r.readHead(r.ctx, after); startErr != nil && !errors.Is(startErr, rpctypes.ErrGRPCCompacted) {
+		if _, startErr = r.readHead(r.after); startErr != nil && !errors.Is(startErr, rpctypes.ErrGRPCCompacted) {
 			return startErr
 		}
 	}
-	stream, err := r.openWatch(r.ctx, keys, after+1)
+	stream, err := r.openWatch(*cmp.Or(r.keys, new(kv.Prefix(""))), r.after)
 	if err != nil {
 		return err
 	}
-	for {
-		response, err := stream.Recv()
+	defer stream.close()
+	for r.after < last {
+		response, err := stream.receiveResponse()
 		if err != nil {
 			return err
 		}
 		revisions, err := groupEvents(response)
 		if err != nil {
-			return fmt.Errorf("watch after revision %d: %w", after, err)
+			return fmt.Errorf("watch after revision %d: %w", r.after, err)
 		}
 		if response.Created {
 			// etcd holds events back until it has sent this response, but lets an earlier progress response pass them.
@@ -67,22 +64,24 @@ func (r *watchReader) readRange(keys kv.KeyRange, after int64) error {
 		}
 		if startErr != nil && !response.Created {
 			// v2 has accepted the watch, so it starts at exactly the compaction revision.
-			return CompactedError{FirstRevision: after + 2}
+			return CompactedError{FirstRevision: r.after + 2}
 		}
-		if len(revisions) == 0 && !response.Created && response.Header.Revision > after {
+		if len(revisions) == 0 && !response.Created && response.Header.Revision > r.after {
 			revisions = []protocol.Revision{{Number: response.Header.Revision}}
 		}
 		if len(revisions) > 0 {
-			after = revisions[len(revisions)-1].Number
-			err = r.queueResponse(revisions, response, false)
+			if err = r.checkPreviousValues(response); err == nil {
+				err = r.queueRevisions(r.ctx, revisions, proto.Size(response))
+			}
 		}
 		if err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
-func (r *watchReader) requestProgress(stream pb.Watch_WatchClient) {
+func (r *memberReader) requestProgress(stream pb.Watch_WatchClient) {
 	wakeup.RunEvery(r.ctx, progressInterval, func() {
 		// Recv reports the error.
 		_ = stream.Send(&pb.WatchRequest{

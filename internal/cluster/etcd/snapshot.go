@@ -205,21 +205,26 @@ func (c *Connections) SaveSnapshot(ctx context.Context, path string, options Sna
 	return saved, nil
 }
 
+func openSnapshot(file *os.File) (_ *snapshot.Reader, byteCount int64, err error) {
+	information, err := file.Stat()
+	if err != nil {
+		return nil, 0, err
+	}
+	reader, err := snapshot.NewReader(file, information.Size())
+	return reader, information.Size(), err
+}
+
 // completeSnapshot checks the file's hash, clears its lease checkpoints, and returns the revision at which etcd starts
 // from it.
 func completeSnapshot(file *os.File) (int64, error) {
-	information, err := file.Stat()
-	if err != nil {
-		return 0, err
-	}
-	reader, err := snapshot.NewReader(file, information.Size())
+	reader, byteCount, err := openSnapshot(file)
 	if err != nil {
 		return 0, fmt.Errorf("read %s: %w", file.Name(), err)
 	}
 	if len(reader.Alarms) > 0 {
 		return 0, fmt.Errorf("the snapshot would carry the alarms %v to the standby; disarm them first", reader.Alarms)
 	}
-	if err := reader.ClearCheckpoints(file, information.Size()); err != nil {
+	if err := reader.ClearCheckpoints(file, byteCount); err != nil {
 		return 0, fmt.Errorf("clear the lease checkpoints in %s: %w", file.Name(), err)
 	}
 	revision := reader.Compaction

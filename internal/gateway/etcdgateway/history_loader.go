@@ -12,8 +12,14 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// loadRetryDelay follows a watch that etcd has refused for another reason than a compaction.
-const loadRetryDelay = 100 * time.Millisecond
+const (
+	// loadRetryDelay follows a watch that etcd has refused for another reason than a compaction.
+	loadRetryDelay = 100 * time.Millisecond
+	// maxLagRevisionCount is the longest backlog of all keys that the current watch reads. That work is quadratic, and
+	// a busy cluster outruns it, whereas a watch of one range needs only one scan. See journal/etcd-backlog.md.
+	maxLagRevisionCount = 64_000
+	lagCheckInterval    = time.Second
+)
 
 // upstream is where a history reads.
 type upstream interface {
@@ -78,8 +84,10 @@ func (h *history) run(ctx context.Context) {
 	}
 }
 
-// followPrimary appends the revisions after the current one, until a compaction overtakes it.
+// followPrimary appends the revisions after the current one, until a compaction overtakes it or it lags too far.
 func (h *history) followPrimary(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	head, err := h.upstream.ReadRevision(ctx)
 	if err != nil {
 		return // ctx has ended.
@@ -88,6 +96,11 @@ func (h *history) followPrimary(ctx context.Context) {
 	growing := h.addSegment(nil, kv.Revision(head))
 	h.mutex.Unlock()
 	h.advanceRevision(growing.last)
+	go wakeup.RunEvery(ctx, lagCheckInterval, func() {
+		if head, err := h.upstream.ReadRevision(ctx); err == nil && head-h.revision.Load() > maxLagRevisionCount {
+			cancel()
+		}
+	})
 	h.fillSegments(ctx, growing, func(last kv.Revision, _ int) bool {
 		h.advanceRevision(last)
 		return true

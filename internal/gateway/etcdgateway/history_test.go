@@ -27,6 +27,8 @@ type fakeUpstream struct {
 	canWatchRanges                              bool
 	// The revisions between gapStart and gapEnd do not exist, as on a restored v2 cluster.
 	gapStart, gapEnd int64
+	// isOutrun stops a watch of all keys that lags by more than maxLagRevisionCount, as a busy etcd's never catches up.
+	isOutrun bool
 }
 
 func getKey(revision int64) string { return fmt.Sprint(revision % keyCount) }
@@ -48,6 +50,9 @@ func (u *fakeUpstream) WatchKeys(ctx context.Context, keys *kv.KeyRange, after i
 		}
 		if u.gapStart < after && after < u.gapEnd {
 			return etcd.CompactedError{FirstRevision: u.gapEnd}
+		}
+		if u.isOutrun && keys == nil && head-after > maxLagRevisionCount {
+			continue
 		}
 		var revisions []protocol.Revision
 		for last := min(head, after+1+rand.Int64N(100)); after < last; {
@@ -177,6 +182,15 @@ func TestCurrentWatchesShareOneUpstreamWatch(t *testing.T) {
 	if count := source.watchCount.Load(); count != 1 {
 		t.Errorf("the history opened %d watches, expected 1", count)
 	}
+}
+
+func TestLongBacklogOfAllKeysDelaysNoWatch(t *testing.T) {
+	const head = 2 * maxLagRevisionCount
+	source := &fakeUpstream{canWatchRanges: true, isOutrun: true}
+	h := runHistory(t, source, 100)
+	source.head.Store(head)
+	testsupport.RequireNoError(t, receiveThrough(t.Context(), h, 101, 1000))
+	testsupport.RequireNoError(t, receiveThrough(t.Context(), h, head, source.head.Add(100)))
 }
 
 func TestCompactionEndsOnlyTheWatchesBeforeIt(t *testing.T) {

@@ -21,7 +21,8 @@ func convertPrevious(previous *kv.KeyValue) *mvccpb.KeyValue {
 	return convertKeyValue(*previous)
 }
 
-func convertEvent(event kv.Event) *mvccpb.Event {
+// EncodeEvent is the inverse of DecodeEvent.
+func EncodeEvent(event kv.Event) *mvccpb.Event {
 	converted := &mvccpb.Event{
 		Type: mvccpb.Event_PUT, Kv: convertKeyValue(event.KV), PrevKv: convertPrevious(event.Previous),
 	}

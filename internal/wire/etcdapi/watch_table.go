@@ -277,7 +277,7 @@ func (t *watchTable) handleUpdate(update *kv.Update) error {
 func (t *watchTable) addEvents(w *watch, events []kv.Event) {
 	w.resumeAfter, w.sentEvents = events[len(events)-1].KV.ModRevision, true
 	t.head, w.knownResumeAfter = max(t.head, w.resumeAfter), w.resumeAfter
-	remaining := convertSlice(events, convertEvent)
+	remaining := convertSlice(events, EncodeEvent)
 	for index := 0; index < len(events) && events[index].KV.ModRevision == w.compactionAtCreate; index++ {
 		remaining[index].PrevKv = nil
 	}

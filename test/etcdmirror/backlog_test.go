@@ -1,0 +1,101 @@
+//go:build external
+
+package etcdmirror
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+// writeRevisions commits count transactions with puts, leased puts and range deletes, and returns the last revision.
+func writeRevisions(t *testing.T, cluster *realCluster, count int) int64 {
+	const writerCount = 50
+	lease, err := cluster.direct.Grant(t.Context(), 3600)
+	testsupport.RequireNoError(t, err)
+	client := pb.NewKVClient(cluster.direct.ActiveConnection())
+	var writers sync.WaitGroup
+	for writer := range writerCount {
+		writers.Go(func() {
+			for index := range count / writerCount {
+				request := newTxn(newPut(fmt.Sprint("a/", writer, "/", index%7), fmt.Sprint(index), 0),
+					newPut(fmt.Sprint("b/", writer), "", int64(lease.ID)))
+				if index%10 == 9 {
+					request = newTxn(newPut("c", "", 0), newDelete("a/1", "a/2"))
+				}
+				if _, err := client.Txn(t.Context(), request); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	response, err := cluster.direct.Get(t.Context(), "c")
+	testsupport.RequireNoError(t, err)
+	return response.Header.Revision
+}
+
+func readEvents(t *testing.T, reader etcd.Reader, last int64) (events []*mvccpb.Event) {
+	defer reader.Close()
+	for after := int64(0); after < last; {
+		revisions, err := reader.Read(t.Context(), waitTimeout)
+		if len(revisions) == 0 {
+			t.Fatalf("the reader stopped after revision %d with the error %v, expected %d", after, err, last)
+		}
+		for _, revision := range revisions {
+			events, after = append(events, revision.Events...), revision.Number
+		}
+	}
+	return events
+}
+
+func TestBacklogFromASnapshotEqualsThatFromWatches(t *testing.T) {
+	cluster := newRealCluster(t, *sourceBinary, 3)
+	cluster.start()
+	writeRevisions(t, cluster, 6000)
+	// The snapshot waits for later writes, so the spool and the snapshot overlap.
+	var snapshotCount atomic.Int64
+	isWritten := make(chan struct{})
+	client, err := etcd.NewClient(cluster.addresses, insecure.NewCredentials(), grpc.WithStreamInterceptor(
+		func(ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string,
+			streamer grpc.Streamer, options ...grpc.CallOption,
+		) (grpc.ClientStream, error) {
+			if method == pb.Maintenance_Snapshot_FullMethodName {
+				snapshotCount.Add(1)
+				<-isWritten
+			}
+			return streamer(ctx, description, connection, method, options...)
+		}))
+	testsupport.RequireNoError(t, err)
+	defer client.Close()
+	reader := client.OpenMirrorReader(t.Context(), 1)
+	testsupport.WaitUntil(t, waitTimeout, "the reader requests a snapshot", func() bool { return snapshotCount.Load() > 0 })
+	last := writeRevisions(t, cluster, 2000)
+	close(isWritten)
+	actual, expected := readEvents(t, reader, last), readEvents(t, client.OpenReader(t.Context(), 1), last)
+	if !slices.EqualFunc(actual, expected, func(a, b *mvccpb.Event) bool { return proto.Equal(a, b) }) {
+		t.Errorf("the %d events from the snapshot and spool differ from the %d from watches", len(actual), len(expected))
+	}
+}
+
+func TestStandbyCatchesUpWithALongBacklog(t *testing.T) {
+	s := startRealSite(t, 1)
+	after := s.seedTarget()
+	expected, actual := s.recordHistory(protocol.Source, after), s.recordHistory(protocol.Target, after)
+	writeRevisions(t, s.clusters[protocol.Source], 6000)
+	s.startBridge()
+	requireEqualHistories(t, expected, actual, after, s.waitForMirror())
+}
