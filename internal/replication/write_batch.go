@@ -6,7 +6,7 @@ import "github.com/zorvanne/cutover/kv"
 const (
 	maxBatchWriteCount = 256
 	maxBatchBytes      = 256 << 10
-	// A larger write gains nothing from a batch, and would delay the others in it.
+	// A larger write would delay the others in a batch, and gains nothing if the sender can make concurrent calls.
 	maxBatchedWriteBytes = 16 << 10
 	// maxBatchValueCount bounds the keys that the results return. No key and its value exceed kv.MaxRequestBytes.
 	maxBatchValueCount = kv.MaxWriteReplyBytes/kv.MaxRequestBytes - 1
@@ -45,15 +45,18 @@ func (r *WriteResults) GetSize() (size int) {
 type BatchUsage struct {
 	WriteCount, ByteCount int
 	valueCount            int64
+	// AllowsLargeWrites lifts maxBatchedWriteBytes, which a receiver enforces before feature version 5.
+	AllowsLargeWrites bool
 }
 
 // TryAdd counts request and returns true, if it is a write that fits.
 func (u *BatchUsage) TryAdd(request *kv.Request) bool {
 	size := request.GetSize()
-	if !request.IsWrite() || request.ID.Writer == 0 || size > maxBatchedWriteBytes {
+	if !request.IsWrite() || request.ID.Writer == 0 || size > maxBatchedWriteBytes && !u.AllowsLargeWrites {
 		return false
 	}
-	next := BatchUsage{u.WriteCount + 1, u.ByteCount + size, u.valueCount + countReturnedValues(&request.Op)}
+	next := BatchUsage{u.WriteCount + 1, u.ByteCount + size, u.valueCount + countReturnedValues(&request.Op),
+		u.AllowsLargeWrites}
 	if next.WriteCount > maxBatchWriteCount || next.ByteCount > maxBatchBytes || next.valueCount > maxBatchValueCount {
 		return false
 	}
@@ -93,6 +96,7 @@ func (b *WriteBatch) Validate() (usage BatchUsage, err error) {
 	if len(b.Writes) == 0 {
 		return usage, kv.NewError(kv.CodeInvalidRequest, "WriteBatch.Writes is empty")
 	}
+	usage.AllowsLargeWrites = true
 	for index, write := range b.Writes {
 		if err := write.Validate(); err != nil {
 			return usage, err

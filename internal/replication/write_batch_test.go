@@ -25,7 +25,8 @@ func TestWriteBatchIsBoundedInItsRequestAndItsReply(t *testing.T) {
 	}{
 		"small puts":       {newWrite(newPut(100)), 256},
 		"medium puts":      {newWrite(newPut(10 << 10)), 25},
-		"a large put":      {newWrite(newPut(16 << 10)), 0},
+		"large puts":       {newWrite(newPut(16 << 10)), 15},
+		"an oversized put": {newWrite(newPut(256 << 10)), 0},
 		"reads of one key": {newTxn(kv.RangeRequest{Keys: kv.SingleKey("key")}), 20},
 		"limited ranges":   {newTxn(kv.RangeRequest{Keys: kv.Prefix("key"), Limit: 5}), 4},
 		"counts":           {newTxn(kv.RangeRequest{Keys: kv.Prefix("key"), CountOnly: true}), 256},
@@ -44,6 +45,9 @@ func TestWriteBatchIsBoundedInItsRequestAndItsReply(t *testing.T) {
 					test.maxCount)
 			}
 		}
+	}
+	if (&BatchUsage{}).TryAdd(newWrite(newPut(16 << 10))) {
+		t.Error("a relay's batch takes a put of 16 KiB, which a receiver before feature version 5 refuses")
 	}
 	other := newWrite(newPut(0))
 	other.Group = "other"

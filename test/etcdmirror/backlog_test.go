@@ -6,12 +6,14 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
@@ -82,12 +84,13 @@ func TestBacklogFromASnapshotEqualsThatFromWatches(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	defer client.Close()
 	reader := client.OpenMirrorReader(t.Context(), 1)
-	testsupport.WaitUntil(t, waitTimeout, "the reader requests a snapshot", func() bool { return snapshotCount.Load() > 0 })
+	testsupport.WaitUntil(t, waitTimeout, "the reader requests a snapshot",
+		func() bool { return snapshotCount.Load() > 0 })
 	last := writeRevisions(t, cluster, 2000)
 	close(isWritten)
 	actual, expected := readEvents(t, reader, last), readEvents(t, client.OpenReader(t.Context(), 1), last)
 	if !slices.EqualFunc(actual, expected, func(a, b *mvccpb.Event) bool { return proto.Equal(a, b) }) {
-		t.Errorf("the %d events from the snapshot and spool differ from the %d from watches", len(actual), len(expected))
+		t.Errorf("the %d events from the snapshot differ from the %d from watches", len(actual), len(expected))
 	}
 }
 
@@ -96,6 +99,37 @@ func TestStandbyCatchesUpWithALongBacklog(t *testing.T) {
 	after := s.seedTarget()
 	expected, actual := s.recordHistory(protocol.Source, after), s.recordHistory(protocol.Target, after)
 	writeRevisions(t, s.clusters[protocol.Source], 6000)
+	s.startBridge()
+	requireEqualHistories(t, expected, actual, after, s.waitForMirror())
+}
+
+func TestV2ReplaysAPutBetweenTwoRangeDeletes(t *testing.T) {
+	s := startV2Site(t, 1)
+	source := s.director.Clusters[protocol.Source]
+	for _, prefix := range []string{"a/0", "a/1", "c/0", "c/1"} {
+		request := newTxn()
+		for index := range 100 {
+			request.Success = append(request.Success, newPut(fmt.Sprint(prefix, index), "", 0))
+		}
+		_, err := source.Txn(t.Context(), request)
+		testsupport.RequireNoError(t, err)
+	}
+	after := s.seedV2Target(t)
+	expected, actual := s.recordHistory(protocol.Source, after), s.recordHistory(protocol.Target, after)
+	_, err := source.Txn(t.Context(), newTxn(newDelete("a/", "a0"), newDelete("c/", "c0"), newPut("b", "", 0)))
+	testsupport.RequireNoError(t, err)
+	s.startBridge()
+	requireEqualHistories(t, expected, actual, after, s.waitForMirror())
+}
+
+func TestV2ReplaysALargeValueWithADirectClientsLease(t *testing.T) {
+	s := startV2Site(t, 1)
+	after, direct := s.seedV2Target(t), s.clusters[protocol.Source].direct
+	expected, actual := s.recordHistory(protocol.Source, after), s.recordHistory(protocol.Target, after)
+	lease, err := direct.Grant(t.Context(), 3600)
+	testsupport.RequireNoError(t, err)
+	_, err = direct.Put(t.Context(), "a", strings.Repeat("x", 300<<10), clientv3.WithLease(lease.ID))
+	testsupport.RequireNoError(t, err)
 	s.startBridge()
 	requireEqualHistories(t, expected, actual, after, s.waitForMirror())
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
@@ -51,17 +52,19 @@ func (c *Connections) NewTransport(side protocol.Side) (Transport, error) {
 // Send returns once the batch has been applied, or with ErrReplayTooLarge if no v2 cluster would accept a replay.
 func (t *v2Transport) Send(ctx context.Context, term uint64, batch []protocol.Replay) error {
 	for len(batch) > 0 {
-		writes, replayCount, err := t.encodeCall(batch)
-		if err == nil {
-			err = t.nodes.callMember(ctx, func(ctx context.Context, selected *member) error {
-				node := t.nodes.v2Nodes[selected.address]
-				err := node.sendWrites(ctx, term, writes)
-				if failed, isAbsent := errors.AsType[*absentLeaseError](err); isAbsent {
-					return t.prepareNextGrant(ctx, node, batch[failed.replayIndex], failed)
-				}
-				return err
-			})
-		}
+		var replayCount int
+		err := t.nodes.callMember(ctx, func(ctx context.Context, selected *member) (err error) {
+			var writes []*kv.Request
+			node := t.nodes.v2Nodes[selected.address]
+			writes, replayCount, err = t.encodeCall(batch, node.status.Load().Control.GetFeatureVersion())
+			if err == nil {
+				err = node.sendWrites(ctx, term, writes)
+			}
+			if failed, isAbsent := errors.AsType[*absentLeaseError](err); isAbsent {
+				return t.prepareNextGrant(ctx, node, batch[failed.replayIndex], failed)
+			}
+			return err
+		})
 		if err != nil {
 			return fmt.Errorf("replay revisions from %d: %w", batch[0].Cursor.Revision, err)
 		}
@@ -95,8 +98,10 @@ func (t *v2Transport) prepareNextGrant(ctx context.Context, node *v2Node, replay
 
 // encodeCall returns the writes of the first replays that fit into one call, which is at least one. It keeps a grant
 // with its anchor. A second grant of one lease id starts another call, so it cannot take the place of the first.
-func (t *v2Transport) encodeCall(batch []protocol.Replay) (writes []*kv.Request, replayCount int, err error) {
-	var usage replication.BatchUsage
+func (t *v2Transport) encodeCall(batch []protocol.Replay, featureVersion version.Number,
+) (writes []*kv.Request, replayCount int, err error) {
+	// Calls are sent one at a time, so each costs a commit.
+	usage := replication.BatchUsage{AllowsLargeWrites: featureVersion >= version.Version5}
 	exceedsCall := func(write *kv.Request) bool { return !usage.TryAdd(write) }
 	isGranted := map[kv.LeaseID]bool{}
 	isRepeated := func(write *kv.Request) bool { return write.Grant != nil && isGranted[write.Grant.ID] }
@@ -147,10 +152,22 @@ func (n *v2Node) sendWrites(ctx context.Context, term uint64, writes []*kv.Reque
 		return fmt.Errorf("%s holds keyspace %d, which is not the import that the replays were read for", n.address,
 			keyspace)
 	}
-	if len(writes) == 1 {
-		// It may be too large for a batch.
-		_, err := n.endpoint.Forward(ctx,
-			&replication.ForwardRequest{Epoch: epoch, Keyspace: keyspace, Request: writes[0]})
+	earlier, last := writes[:len(writes)-1], writes[len(writes)-1]
+	isReplay := func(write *kv.Request) bool { return write.Grant == nil }
+	if len(earlier) == 0 || !slices.ContainsFunc(earlier, isReplay) && !(&replication.BatchUsage{}).TryAdd(last) {
+		// The only replay may be too large for a batch. Its grants are then those of a direct client's leases.
+		var err error
+		if len(earlier) > 0 {
+			_, err = n.endpoint.ForwardWrites(ctx,
+				&replication.WriteBatch{Epoch: epoch, Keyspace: keyspace, Writes: earlier})
+		}
+		if err == nil {
+			_, err = n.endpoint.Forward(ctx,
+				&replication.ForwardRequest{Epoch: epoch, Keyspace: keyspace, Request: last})
+		}
+		if err != nil && kv.ConvertError(err).Code == kv.CodeLeaseNotFound {
+			return &absentLeaseError{err, 0}
+		}
 		return err
 	}
 	results, err := n.endpoint.ForwardWrites(ctx,

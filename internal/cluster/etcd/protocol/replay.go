@@ -94,10 +94,14 @@ func newReplay(standby Side, previous Cursor, revision Revision, countKeys KeyCo
 func listOperations(revision Revision, countKeys KeyCounter) ([]*pb.RequestOp, error) {
 	var operations []*pb.RequestOp
 	var putKeys [][]byte
+	for _, event := range revision.Events {
+		if event.Type == mvccpb.PUT {
+			putKeys = append(putKeys, event.Kv.Key)
+		}
+	}
 	for events := revision.Events; len(events) > 0; {
 		if pair := events[0].Kv; events[0].Type == mvccpb.PUT {
-			operations = append(operations, newPut(string(pair.Key), pair.Value, pair.Lease))
-			putKeys, events = append(putKeys, pair.Key), events[1:]
+			operations, events = append(operations, newPut(string(pair.Key), pair.Value, pair.Lease)), events[1:]
 			continue
 		}
 		length := 1
@@ -115,7 +119,8 @@ func listOperations(revision Revision, countKeys KeyCounter) ([]*pb.RequestOp, e
 }
 
 // mergeDeletes uses a range delete for each part of run, which is in key order, whose span held no other key.
-// putKeys were put earlier in the revision, so the count before it says nothing about them.
+// No span includes one of putKeys, which the revision puts: the count before it says nothing about an earlier put, and
+// v2 refuses a later one as a duplicate key.
 func mergeDeletes(run []*mvccpb.Event, putKeys [][]byte, revision int64,
 	countKeys KeyCounter,
 ) ([]*pb.RequestOp, error) {
