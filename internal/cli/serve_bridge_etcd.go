@@ -4,16 +4,15 @@ import (
 	"context"
 	"slices"
 
-	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/metrics"
-	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/plan"
 )
 
-// serveEtcdBridge listens on nothing, and needs only etcd's own certificates.
+// serveEtcdBridge listens on nothing.
 func serveEtcdBridge(ctx context.Context, site plan.Site, name string) error {
-	connections, err := etcd.OpenSite(site, network.NewDialer(network.ClassLink))
+	logger := newServerLogger().With("site", site.Name, "bridge", name)
+	connections, err := openServedEtcdSite(ctx, site, logger)
 	if err != nil {
 		return err
 	}
@@ -25,5 +24,5 @@ func serveEtcdBridge(ctx context.Context, site plan.Site, name string) error {
 		}
 	})
 	rank := slices.IndexFunc(site.Bridges, func(bridge plan.Bridge) bool { return bridge.Name == name })
-	return connections.RunBridge(ctx, rank, newServerLogger().With("site", site.Name, "bridge", name))
+	return connections.RunBridge(ctx, rank, logger)
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/gateway/etcdgateway"
 	"github.com/zorvanne/cutover/internal/metrics"
 	"github.com/zorvanne/cutover/internal/network"
@@ -36,7 +35,7 @@ func serveEtcdGateway(command *cobra.Command, options gatewayOptions, site plan.
 				"set ca, cert and key in the plan's gateway_tls, or pass --insecure to accept anyone who can reach it",
 			address)
 	}
-	connections, err := etcd.OpenSite(site, network.NewDialer(network.ClassLink))
+	connections, err := openServedEtcdSite(command.Context(), site, logger)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,8 @@
 `verify` could not use v2's own `Scan`: a gateway's identity may not call it, which a running migration still has, and it counts the reserved keys. The digest of a digest is itself, so one hash serves etcd, v2 and both kinds of identity.
 It includes the value's size, from which the next page's limit follows.
 
+Gateways and bridges read that directory only at a handshake, so they kept using a v2 node whose key was revoked. They now follow its files.
+
 **Limits.** These roles see the names of keys. A plan with `identity` keeps using it, because nodes of v0.3.0 refuse the others. The plan's `tls` certificate still has every key of the etcd source, which knows no roles.
 
 **Cost.** `snapshot` always uses the operator's identity, so it needs upgraded v2 nodes.

@@ -3,8 +3,11 @@
 package authorization
 
 import (
+	"context"
+	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
@@ -35,6 +38,9 @@ func TestLimitsHoldInFrontOfStockEtcd(t *testing.T) {
 				s.checkV2Target(t)
 			}
 			s.checkNarrowing(t, address)
+			if isTargetV2 {
+				s.checkRevokedTarget(t, address)
+			}
 		})
 	}
 }
@@ -75,4 +81,22 @@ func (s *site) checkV2Target(t *testing.T) {
 			t.Errorf("the watch of %s has the value %q", identity, value)
 		}
 	}
+}
+
+// checkRevokedTarget gives only the gateway a list with the nodes' key, so they keep serving.
+func (s *site) checkRevokedTarget(t *testing.T, address string) {
+	planned, root := s.Plan.Sites[0], filepath.Join(s.directory, testbed.CertsDirectory)
+	revoked, err := os.ReadFile(
+		filepath.Join(certs.GetDirectory(root, certs.GetNode(planned.Name, planned.Target)), security.CertificateFile))
+	testsupport.RequireNoError(t, err)
+	gatewayDirectory := certs.GetDirectory(root, certs.GetGateway(planned.Name, planned.Gateways[0].Name))
+	listPath := filepath.Join(gatewayDirectory, security.RevocationFile)
+	testsupport.RequireNoError(t, os.WriteFile(listPath, revoked, 0o600))
+	owner := s.connectEtcd(t, address, ownerName)
+	testsupport.WaitUntil(t, waitTimeout, "the gateway stops using the revoked nodes", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := owner.Put(ctx, "key", "value")
+		return err != nil
+	})
 }

@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/plan/certs"
+)
+
+// openServedEtcdSite is etcd.OpenSite for a gateway or a bridge. It dials a v2 target with the directory
+// site.Target.Identity, and follows its files until ctx ends.
+func openServedEtcdSite(ctx context.Context, site plan.Site, logger *slog.Logger) (*etcd.Connections, error) {
+	dial := network.NewDialer(network.ClassLink)
+	if site.Target.Version != codec.V2 || site.Target.Identity == "" {
+		return etcd.OpenSite(site, dial)
+	}
+	credentials, err := security.Load(site.Target.Identity, certs.ListGatewayPatterns(site.Name)...)
+	if err != nil {
+		return nil, err
+	}
+	go credentials.FollowFiles(ctx, logger)
+	site.Target.Identity = ""
+	return etcd.OpenSite(site, certs.NewSiteDialer(credentials, dial, site))
+}
