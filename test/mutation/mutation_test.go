@@ -91,7 +91,7 @@ var mutations = []mutation{
 	{"registration of a source", "replication/control.go", " && !c.IsRegistered()", "",
 		"serves beside the target|without the orchestrator"},
 	{"watermark of a bridge", "replication/fence.go", "!hasRestarted || !seen.IsMissedBy(status)",
-		"true || !hasRestarted", discarded + "|was acknowledged|a write"},
+		"true || !hasRestarted", "was visible, expected none"},
 	{"watermark ends at an override", "orchestrator/core/watermark.go", " || next.Transition.LongestTTL > 0", "",
 		"no progress"},
 	{"lossless takeover after sync mode", "orchestrator/core/lost_history.go",
