@@ -168,6 +168,27 @@ func TestTakeoverDoesNotWaitForAClientsLateRevocation(t *testing.T) {
 	})
 }
 
+// A late grant can replace a lease between the gateway's read of its anchor and its renewal.
+func TestRenewalDoesNotReviveAReplacedLease(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep)
+		source, gateway := r.clusters[protocol.Source], r.gateways[0].Gateway
+		for delay := time.Duration(0); delay < 4*r.latency; delay += r.latency / 8 {
+			lease, replacement := protocol.Lease{ID: r.grantLease(gateway, 5), TTL: 5}, modelLease{}
+			r.schedule(delay, func() {
+				_ = source.revokeLease(lease.ID)
+				_, _ = source.grantLease(lease, r.now)
+				replacement = source.leases[lease.ID]
+			})
+			ttls, err := gateway.Renew(r.ctx, []int64{lease.ID})
+			if err == nil && ttls[0] > 0 && replacement.ttl > 0 && source.leases[lease.ID] != replacement {
+				r.reportFailure("two holders: lease %x has ended, and was renewed for %d s", lease.ID, ttls[0])
+			}
+			r.sleep(4 * r.latency)
+		}
+	})
+}
+
 func TestPromoteOutlastsALeaseThatIsShorterOnTheStandby(t *testing.T) {
 	runScript(t, func(r scriptedRun) {
 		r.runSteps(seedStep)

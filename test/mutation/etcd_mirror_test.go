@@ -68,7 +68,7 @@ var etcdMirrorMutations = []mutation{
 		wrongHistory},
 	{"release of a read", etcdDrivers + "gateway.go", "; !isVisible {", "; !isVisible && false {", wrongHistory},
 	{"confirmation of another call", etcdDrivers + "gateway.go", "state.Epoch != epoch || ", "",
-		wrongHistory + "|" + twoHolders},
+		wrongHistory + "|lost lease|" + twoHolders},
 	{"release of another call", etcdDrivers + "gateway.go", " || !g.waitForVisibility(ctx, epoch, state.Revision)", "",
 		wrongHistory + "|" + twoHolders},
 	{"release of a write", etcdDrivers + "gateway.go",
