@@ -34,7 +34,7 @@ func (o *StandaloneTakeover) CheckFenced(status *replication.Status) error {
 }
 
 // NewStandaloneTakeover returns the commands of step, an ActionRecover with a Primary that is unverified or fenced.
-// The result is nil if that cluster is the standalone primary already, and needs no longer lock delay.
+// The result is nil if an override or restore has made that cluster the standalone primary, with a sufficient delay.
 func NewStandaloneTakeover(
 	now time.Time, site plan.Site, observation Observation, step Step,
 ) (*StandaloneTakeover, error) {
@@ -50,12 +50,13 @@ func NewStandaloneTakeover(
 		return nil, errors.New(failed.reason)
 	}
 	other, control := f.getOtherCluster(cluster), &cluster.latest.Control
-	isStandalonePrimary := control.IsPrimary(cluster.Name) &&
+	hasLostHistory := control.LockDelayTTL != 0 || control.LockDelayEnd != 0
+	isOverridden := hasLostHistory && control.IsPrimary(cluster.Name) &&
 		control.Configuration.Mode == replication.ModeStandalone && cluster.getEpoch() > other.getEpoch()
 	switch {
-	case isStandalonePrimary && !f.needsLongerLockDelay(cluster, step):
+	case isOverridden && !f.needsLongerLockDelay(cluster, step):
 		return nil, nil
-	case !isStandalonePrimary && (!control.HoldsCopy() || control.IsUsable()):
+	case !isOverridden && (!control.HoldsCopy() || control.IsUsable()):
 		return nil, fmt.Errorf("cluster %s is %s, expected unproven or fenced", cluster.Name,
 			describePhase(cluster.latest))
 	case other.latest.Control.IsPrimary(other.Name):
