@@ -21,7 +21,8 @@ one, which the gateways must not serve.
 
 A gateway that polls a cluster without reserved keys looks for an earlier revision with its own. It uses point reads at
 growing distances, because a watch of a foreign cluster's whole history could stall that cluster. A binary search would
-be wrong after two deletes. From there a watch finds the last delete.
+be wrong after two deletes. It then reads every later revision backwards, 100 in a transaction. I first used a watch for
+that, which never delivered a delete of 2,000,000 keys within its 3 s.
 
 etcd cannot compare its own revision, and "the epoch is absent" is true again after a second delete. So the repair first
 puts a key, finds the last delete before that key, and compares the key's revision in each write. It restores the anchors
@@ -35,6 +36,6 @@ of the leases that still exist, and then the identity and the epoch.
 
 ## Cost
 
-Calls wait for the repair: a poll, two watches and one transaction for each 900 keys. The standby needs a seed. In sync
+Calls wait for the repair: a poll, about five reads, and one transaction for each 900 keys. The standby needs a seed. In sync
 mode that means a detach, or a forced rollback and a quarantine if the repair takes over 250 ms. If the delete is compacted
 first, [no repair is possible](bugs/bug-compacted-delete-stops-gateways.md).

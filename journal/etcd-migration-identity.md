@@ -31,8 +31,8 @@ key to the standby. `Site.ReadState` shows no reserved key of a cluster that lac
   the next seed, and not after it. The seed is refused while a planned gateway reports another id.
 - A transparent epoch is not unique, so the fence of a write then compares the identity too. That uses the operation
   which anchors need in the other modes, so the limit of 126 stays. A read gets the key in the same range as the epoch.
-- A claimed id can begin a migration only on the primary of a cancelled one. An unclaimed id stores the cluster id on
-  which it was made, so a rehearsal on a restored copy needs its own.
+- A claimed id can begin a migration only on the primary of a cancelled one. Each id stores the cluster id on which it
+  was made, and each `init` makes a new one, so a rehearsal on a copy [gets its own](bugs/bug-rehearsal-shares-migration-id.md).
 - A plan without an id accepts any cluster without a claimed id. That lets a migration that v0.3.0 has seeded finish.
 - A starting gateway follows a sync epoch only once the other cluster's cursor is in that link. It could release nothing
   earlier, and a former primary keeps its sync epoch for good.
@@ -46,5 +46,5 @@ the emptied source, and an operator who skipped `init` would have had all client
 - Gateways of v0.3.0 in front of an unseeded source need `init` before their upgrade.
 - A starting gateway waits for the first read of both clusters: 0.3 s if one refuses connections, and up to 3 s if its
   packets are dropped.
-- After a cancel, a new id makes the earlier standby foreign. Keep the id to seed that cluster again.
+- After a cancel, a new id makes the earlier standby foreign. A source that was seeded again needs one.
 - Processes of v0.3.0 ignore the key, and two plans without an id still cannot be told apart.

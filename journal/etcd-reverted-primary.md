@@ -49,5 +49,5 @@ longer after an error. These follow from the intervals, and were not measured.
 
 There is no witness if every gateway restarts while the standby is down, behind the lost writes or not yet seeded:
 nothing then differs from a history without those writes. One event is a sample, so it can miss a history that has passed
-the witness: if that has the same event, or is compacted there and the event created its key. A restore with `etcdutl
+the witness: if that has the same event, or is compacted there and lacks the event's key. A restore with `etcdutl
 --bump-revision --mark-compacted` is such a history.

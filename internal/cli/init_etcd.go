@@ -23,13 +23,13 @@ func (o *initOptions) initializeEtcdSite(command *cobra.Command, migration *plan
 	source, err := connections.WaitForSource(ctx)
 	switch {
 	case err != nil:
-		return fmt.Errorf("cluster %s has not answered within --timeout %v: %w", site.Source.Name, o.timeout, err)
+		return fmt.Errorf("cannot read cluster %s (--timeout is %v): %w", site.Source.Name, o.timeout, err)
 	case site.Migration != 0 && source.IsForeign:
 		return fmt.Errorf("init of site %s refused: cluster %s does not hold the plan's migration %d, so it has lost "+
 			"its data or is another cluster; check its endpoints; only for a new migration, remove that id from the "+
 			"plan and repeat init", site.Name, site.Source.Name, site.Migration)
-	case source.HasUsableIdentity(), site.Migration != 0 && source.Epoch.MayHaveAnchors:
-		printLine(command.OutOrStdout(), "cluster %s already holds migration %d; nothing changed", site.Source.Name,
+	case site.Migration != 0 && source.Epoch.MayHaveAnchors:
+		printLine(command.OutOrStdout(), "cluster %s is already in migration %d; nothing changed", site.Source.Name,
 			site.Migration)
 		return nil
 	}
@@ -38,7 +38,7 @@ func (o *initOptions) initializeEtcdSite(command *cobra.Command, migration *plan
 	// The id has 53 bits, so that tools which read YAML or JSON numbers as floats keep it.
 	id := protocol.MigrationID(1 + rand.Uint64N(1<<53-1))
 	if err = connections.CheckTargetIsNoPrimary(ctx); err == nil {
-		id, err = connections.CreateIdentity(ctx, id)
+		err = connections.CreateIdentity(ctx, id)
 	}
 	if err != nil {
 		return fmt.Errorf("init of site %s on cluster %s failed: %w", site.Name, site.Source.Name, err)

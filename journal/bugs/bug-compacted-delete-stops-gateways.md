@@ -1,6 +1,6 @@
 # Open: a direct delete that is compacted at once stops the gateways
 
-**Found by** reading the [repair](../etcd-deleted-reserved-keys.md), which takes about 0.3 s. A direct client that
+**Found by** reading the [repair](../etcd-deleted-reserved-keys.md), which begins at the next poll. A direct client that
 deletes the reserved keys and compacts within that time, or while no gateway runs, leaves no trace of them.
 
 **Cause.** The cluster's state is then exactly that of an emptied or foreign cluster with the same cluster id, which a

@@ -76,37 +76,30 @@ func TestGatewayRestoresEveryAnchorAfterADirectDelete(t *testing.T) {
 
 func TestInitGivesOneIDToEachMigration(t *testing.T) {
 	s := startWholeSite(t, false, false)
-	if output := s.runCommand("init"); !strings.Contains(output, "nothing changed") {
-		t.Errorf("a repeated init printed %q, expected no change", output)
-	}
-	requireInit := func(migrationID uint64, expected string) {
+	requireOutput := func(migrationID uint64, expected string, arguments ...string) string {
 		t.Helper()
 		s.Plan.Sites[0].Migration = migrationID
 		testsupport.RequireNoError(t, s.Plan.Save(s.directory+"/plan.yaml"))
-		if output, _ := s.tryCommand("init"); !strings.Contains(output, expected) {
-			t.Errorf("init with migration id %d printed %q, expected %q", migrationID, output, expected)
+		output, _ := s.tryCommand(arguments...)
+		if !strings.Contains(output, expected) {
+			t.Errorf("%q with migration id %d printed %q, expected %q", arguments, migrationID, output, expected)
 		}
+		return output
 	}
-	requireInit(s.planned.Migration+1, "does not hold the plan's migration")
-	requireInit(0, fmt.Sprintf(`"migration: %d"`, s.planned.Migration))
-	for _, command := range []string{"preflight", "seed"} {
-		if output, err := s.tryCommand(command); err == nil || !strings.Contains(output, "next: cutover init") {
-			t.Errorf("%s without a migration id printed %q, expected a refusal that names init", command, output)
-		}
-	}
-	requireInit(s.planned.Migration, "nothing changed")
-	s.runCommand("seed")
-	s.runCommand("cancel")
+	firstID := s.planned.Migration
+	requireOutput(firstID+1, "does not hold the plan's migration", "init")
+	requireOutput(0, "next: cutover init", "preflight")
+	requireOutput(0, "next: cutover init", "seed")
+	requireOutput(firstID, "follows seed", "seed")
+	requireOutput(firstID, "nothing changed", "init")
+	requireOutput(0, "the running migration has the id", "resume", "--replace-plan")
+	requireOutput(firstID, "cancelled", "cancel")
 
-	// The gateway keeps running with the first id.
-	requireInit(0, "a new migration")
-	_, nextID, _ := strings.Cut(s.runCommand("init"), "migration: ")
-	var migrationID uint64
-	_, _ = fmt.Sscan(strings.Split(nextID, `"`)[0], &migrationID)
-	requireInit(migrationID, "nothing changed")
-	if output, err := s.tryCommand("seed"); err == nil || !strings.Contains(output, "restart it with this plan") {
-		t.Errorf("a seed beside a gateway with the earlier id printed %q, expected a refusal", output)
-	}
+	// The cluster may be a copy of the one that has firstID. The gateway keeps running with that id.
+	_, printed, _ := strings.Cut(requireOutput(firstID, "a new migration", "init"), "migration: ")
+	var nextID uint64
+	_, _ = fmt.Sscan(strings.Split(printed, `"`)[0], &nextID)
+	requireOutput(nextID, "restart it with this plan", "seed")
 	s.Select(0, testbed.RoleGateway, testbed.RoleBridge).Kill()()
 	s.Select(0, testbed.RoleTarget).Kill() // It belongs to the first migration.
 	testsupport.WaitUntil(t, waitTimeout, "the preflight passes with the restarted gateway", s.passesPreflight)

@@ -243,14 +243,14 @@ func TestSeedNeedsANewMigrationID(t *testing.T) {
 	}
 }
 
-func TestInitReusesOnlyAnUnusedID(t *testing.T) {
+func TestInitIsRefusedDuringAMigration(t *testing.T) {
 	runScript(t, func(r scriptedRun) {
 		site := r.getOtherSite(0, false)
-		if id, err := site.CreateIdentity(r.ctx, migrationID+1); id != migrationID || err != nil {
-			r.reportFailure("a repeated init returned %d and %v, expected %d", id, err, migrationID)
+		if err := site.CreateIdentity(r.ctx, migrationID+2); err != nil {
+			r.reportFailure("a second init has failed: %v", err)
 		}
 		r.runSteps(seedStep)
-		if _, err := site.CreateIdentity(r.ctx, migrationID+1); !errors.Is(err, protocol.ErrRefused) {
+		if err := site.CreateIdentity(r.ctx, migrationID+1); !errors.Is(err, protocol.ErrRefused) {
 			r.reportFailure("an init during the migration returned %v, expected a refusal", err)
 		}
 		r.runSteps(promoteStep)
@@ -258,8 +258,8 @@ func TestInitReusesOnlyAnUnusedID(t *testing.T) {
 			r.reportFailure("the check of a promoted target returned %v, expected a refusal", err)
 		}
 		r.runSteps(core.Step{Action: core.ActionRetire})
-		if id, err := r.getOtherSite(0, true).CreateIdentity(r.ctx, migrationID+1); id != migrationID+1 || err != nil {
-			r.reportFailure("an init of the retired target returned %d and %v, expected a new id", id, err)
+		if err := r.getOtherSite(0, true).CreateIdentity(r.ctx, migrationID+1); err != nil {
+			r.reportFailure("an init of the retired target has failed: %v", err)
 		}
 	})
 }
@@ -275,6 +275,19 @@ func TestStartingGatewayWritesNothingToAFormerPrimary(t *testing.T) {
 		r.putKey("key", "value", 0)
 		if actual := r.clusters[protocol.Target].getRevision(); actual != revision {
 			r.reportFailure("the former primary is at revision %d, expected %d", actual, revision)
+		}
+	})
+}
+
+func TestCopyOfACancelledSourceNeedsANewID(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep, core.Step{Action: core.ActionCancel})
+		state, err := r.getOtherSite(migrationID, false).ReadState(r.ctx, protocol.Source, 0)
+		copied := state
+		copied.ClusterID++
+		if err != nil || !state.HasUsableIdentity() || copied.HasUsableIdentity() {
+			r.reportFailure("the id is usable on the source: %v (error %v), and on its copy: %v; expected the first",
+				state.HasUsableIdentity(), err, copied.HasUsableIdentity())
 		}
 	})
 }

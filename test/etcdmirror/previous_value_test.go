@@ -50,7 +50,7 @@ func TestWatchHasThePreviousValuesThatEtcdOmitsAtItsStart(t *testing.T) {
 	gateway := &etcd.Gateway{
 		Site: etcd.Site{Clusters: [2]etcd.Cluster{client, client}, Clock: etcd.SystemClock{}, Migration: migrationID},
 	}
-	_, err = gateway.CreateIdentity(t.Context(), migrationID)
+	err = gateway.CreateIdentity(t.Context(), migrationID)
 	testsupport.RequireNoError(t, err)
 	(&realSite{tb: t}).startTasks(len(sides), func(ctx context.Context, index int) {
 		gateway.PollEpoch(ctx, sides[index])

@@ -1,9 +1,12 @@
 package etcdmirror
 
 import (
+	"context"
+	"math"
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -160,4 +163,30 @@ func TestDeleteThatIsCompactedBeforeItsRepairStopsTheGateways(t *testing.T) {
 		_, err = r.send(r.gateways[0].Gateway, newPut("key", "value", 0))
 	})
 	testsupport.ExpectFailure(t, "bug-compacted-delete-stops-gateways", err != nil, "the put has failed: %v", err)
+}
+
+// unwatchableCluster stands for one whose watch cannot deliver a delete of millions of keys in time.
+type unwatchableCluster struct{ etcd.Cluster }
+
+func (c unwatchableCluster) OpenReader(ctx context.Context, _ int64) etcd.Reader {
+	return c.Cluster.OpenReader(ctx, math.MaxInt32)
+}
+
+func TestRepairNeedsNoWatch(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.pauseProcesses(r.processes, time.Minute)
+		r.sleep(time.Second)
+		source := r.clusters[protocol.Source]
+		for index := range 500 {
+			if index == 250 {
+				r.deleteFromKey(protocol.Source, allKeys)
+			}
+			_, _ = source.executeTxn(newTxn(newPut("direct", "value", 0)))
+		}
+		site := r.getOtherSite(migrationID, false)
+		site.Clusters[protocol.Source] = unwatchableCluster{site.Clusters[protocol.Source]}
+		if _, err := r.send(r.startGateway(site), newPut("key", "value", 0)); err != nil {
+			r.reportFailure("the put after the delete has failed: %v", err)
+		}
+	})
 }

@@ -123,3 +123,19 @@ func TestRevertWithoutAWitnessIsServed(t *testing.T) {
 	testsupport.ExpectFailure(t, "bug-reverted-etcd-primary-serves", err == nil,
 		"a read has missed an acknowledged write")
 }
+
+// The reverted source lacks the deleted key too.
+func TestRevertIsFoundAfterALostDelete(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep)
+		copied := r.clusters[protocol.Source].takeSnapshot()
+		r.putKey("key", "value", 0)
+		r.putKey("lock", "holder", 0)
+		_, _ = r.send(r.gateways[0].Gateway, newDelete("lock", ""))
+		r.sleep(time.Second)
+		r.clusters[protocol.Source].isDestroyed = true
+		r.restartGateways()
+		r.revertSource(copied, 20)
+		r.requireNoService(r.gateways[0].Gateway)
+	})
+}

@@ -211,13 +211,11 @@ func runSeed(seed uint64, logf func(string, ...any)) *simulation {
 // createIdentity does what "cutover init" does.
 func (m *model) createIdentity(id protocol.MigrationID) {
 	response, _ := m.executeTxn(protocol.NewStateRequest(0))
-	_, request, err := protocol.PlanIdentity(response, id)
+	request, err := protocol.PlanIdentity(response, id)
 	if err != nil {
 		panic(err)
 	}
-	if request != nil {
-		_, _ = m.executeTxn(request)
-	}
+	_, _ = m.executeTxn(request)
 }
 
 func TestSimulation(t *testing.T) {

@@ -1,36 +1,40 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
 
-// CreateIdentity returns the id with which the next migration from the source can begin. That is newID, unless the
-// source has an unused one. It is safe to repeat.
-func (s Site) CreateIdentity(ctx context.Context, newID protocol.MigrationID) (protocol.MigrationID, error) {
+// CreateIdentity stores id on the source, so that a migration from it can begin with that id.
+func (s Site) CreateIdentity(ctx context.Context, id protocol.MigrationID) error {
 	source := s.Clusters[protocol.Source]
 	response, err := source.Txn(ctx, protocol.NewStateRequest(0))
 	if err != nil {
-		return 0, err
+		return err
 	}
-	id, request, err := protocol.PlanIdentity(response, newID)
-	if request == nil {
-		return id, err
+	request, err := protocol.PlanIdentity(response, id)
+	if err != nil {
+		return err
 	}
 	if response, err = source.Txn(ctx, request); err == nil && !response.Succeeded {
 		err = fmt.Errorf("%w: the epoch of the source has changed meanwhile", protocol.ErrRefused)
 	}
-	return id, err
+	return err
 }
 
-// WaitForSource returns the source's state once that cluster answers, or else the last error when ctx ends.
-func (s Site) WaitForSource(ctx context.Context) (protocol.State, error) {
-	for {
-		state, err := s.ReadState(ctx, protocol.Source, 0)
-		if err == nil || s.Clock.Sleep(ctx, idleInterval) != nil {
-			return state, err
+// WaitForSource returns the source's state once that cluster answers. It fails with the members' errors when ctx ends,
+// or at once if their release is too old.
+func (c *Connections) WaitForSource(ctx context.Context) (protocol.State, error) {
+	for client := c.Clients[protocol.Source]; ; {
+		state, err := c.ReadState(ctx, protocol.Source, 0)
+		if err == nil {
+			return state, nil
+		}
+		if client.HasOnlyOldReleases() || c.Clock.Sleep(ctx, idleInterval) != nil {
+			return state, cmp.Or(client.GetProbeErrors(), err)
 		}
 	}
 }

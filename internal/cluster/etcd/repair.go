@@ -3,7 +3,6 @@ package etcd
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -86,32 +85,25 @@ func (s Site) findEarlierState(ctx context.Context, side protocol.Side, head int
 	return protocol.State{}, errNoEarlierKeys
 }
 
-// findDeletedState returns the state before the last delete of the reserved keys after earlier, and through end.
+// findDeletedState returns the last state that has reserved keys, from earlier through revision end. It reads every
+// revision backwards, because a watch would carry each of the delete's events.
 func (s Site) findDeletedState(ctx context.Context, earlier protocol.State, end int64) (protocol.State, error) {
-	reader := s.Clusters[earlier.Side].OpenReader(ctx, earlier.Revision)
-	defer reader.Close()
-	var deletion int64
-	for through := earlier.Revision; through < end; {
-		revisions, err := reader.Read(ctx, callTimeout)
+	for last := end; last > earlier.Revision; last -= protocol.MaxAnchorCount {
+		first := max(earlier.Revision, last-protocol.MaxAnchorCount) + 1
+		response, err := s.Clusters[earlier.Side].Txn(ctx, protocol.NewKeyCountsRequest(first, last))
 		if err != nil {
 			return protocol.State{}, err
 		}
-		if len(revisions) == 0 {
-			return protocol.State{}, fmt.Errorf("the %s sent no revision after %d, expected %d", earlier.Side, through,
-				end)
-		}
-		for _, revision := range revisions {
-			if through = revision.Number; through <= end && revision.DeletesKeys(s.Migration) {
-				deletion = through
+		for index, result := range response.Responses {
+			if result.GetResponseRange().Count == 0 {
+				continue
 			}
+			state, err := s.readPastState(ctx, earlier.Side, last-int64(index))
+			if err == nil && (state.LacksKeys || state.CheckOwn() != nil) {
+				err = errNoEarlierKeys
+			}
+			return state, err
 		}
 	}
-	if deletion == 0 {
-		return protocol.State{}, errNoEarlierKeys
-	}
-	state, err := s.readPastState(ctx, earlier.Side, deletion-1)
-	if err == nil && state.CheckOwn() != nil {
-		err = errNoEarlierKeys
-	}
-	return state, err
+	return earlier, nil
 }

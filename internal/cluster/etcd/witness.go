@@ -12,7 +12,8 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// readWitness returns the witness of standby, with an event of its last replay unless that has been compacted.
+// readWitness returns the witness of standby, with an event of its last replay unless that has been compacted, or is
+// too large to arrive in time.
 func (s Site) readWitness(ctx context.Context, standby protocol.State) (protocol.Witness, error) {
 	witness := standby.GetWitness()
 	if witness.Revision == 0 || standby.IsPrimary() {
@@ -24,9 +25,7 @@ func (s Site) readWitness(ctx context.Context, standby protocol.State) (protocol
 	case errors.Is(err, rpctypes.ErrGRPCCompacted):
 	case err != nil:
 		return witness, err
-	case len(revisions) == 0:
-		return witness, fmt.Errorf("the %s has not sent its revision %d", standby.Side, witness.Revision)
-	case revisions[0].Number == witness.Revision:
+	case len(revisions) > 0 && revisions[0].Number == witness.Revision:
 		witness.Event = revisions[0].GetLastEvent()
 	}
 	return witness, nil
@@ -57,16 +56,20 @@ func (s Site) hasOtherHistory(ctx context.Context, side protocol.Side, witness p
 	if isSkipped, err := cluster.HasSkipped(ctx, witness.Revision); isSkipped || err != nil || witness.Event == nil {
 		return isSkipped, err
 	}
-	revision := witness.Event.Kv.ModRevision
-	response, err := cluster.Txn(ctx, witness.NewKeyRequest(revision))
-	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
-		revision = 0
-		response, err = cluster.Txn(ctx, witness.NewKeyRequest(revision))
+	for _, revision := range witness.ListRevisions() {
+		response, err := cluster.Txn(ctx, witness.NewKeyRequest(revision))
+		if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			revision = 0
+			response, err = cluster.Txn(ctx, witness.NewKeyRequest(revision))
+		}
+		if errors.Is(err, rpctypes.ErrGRPCFutureRev) {
+			return true, nil
+		}
+		if err != nil || witness.IsContradicted(response, revision) {
+			return err == nil, err
+		}
 	}
-	if errors.Is(err, rpctypes.ErrGRPCFutureRev) {
-		return true, nil
-	}
-	return err == nil && witness.IsContradicted(response, revision), err
+	return false, nil
 }
 
 // HasSkipped implements Cluster. etcd keeps no record of a revision bump.

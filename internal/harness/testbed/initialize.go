@@ -50,7 +50,7 @@ func InitializeEtcdSource(ctx context.Context, site plan.Site) error {
 	return WaitUntil(ctx, readyTimeout, func(ctx context.Context) error {
 		state, err := connections.ReadState(ctx, protocol.Source, 0)
 		if err == nil && state.IsForeign {
-			_, err = connections.CreateIdentity(ctx, connections.Migration)
+			err = connections.CreateIdentity(ctx, connections.Migration)
 		}
 		return err
 	})

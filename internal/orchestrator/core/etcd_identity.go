@@ -2,6 +2,7 @@ package core
 
 import (
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/plan"
 )
 
 // checkMigrationID fails before a migration from etcd, unless the plan has an id that init has made for it.
@@ -22,6 +23,15 @@ func (f *observedSite) checkMigrationID() *refusal {
 			f.site.Migration)
 	}
 	return nil
+}
+
+// checkMigrationIDIsKept fails if the plan changes the id of a running migration, whose clusters would then be foreign.
+func (f *observedSite) checkMigrationIDIsKept(running plan.Site) *refusal {
+	if f.isStandalone() || running.Migration == 0 || running.Migration == f.site.Migration {
+		return nil
+	}
+	return refusePermanently("correct the plan", "the running migration has the id %d, and this plan has %d",
+		running.Migration, f.site.Migration)
 }
 
 // checkPrimaryHasHistory fails if the gateways refuse the cluster that should be the primary of a migration from etcd.

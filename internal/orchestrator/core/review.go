@@ -26,7 +26,7 @@ func (s State) ListSitesToReview(submission Submission) (sites []plan.Site) {
 }
 
 func (s SiteState) hasOtherEndpoints(planned plan.Site) bool {
-	return s.IsInactive || !planned.Source.Equal(s.Site.Source) || !planned.Target.Equal(s.Site.Target)
+	return s.IsInactive || !planned.HasSameClusters(s.Site)
 }
 
 // ReviewSubmission returns Entry.Refusals: the gates that submission would fail at once, after it had made its changes.
@@ -55,7 +55,8 @@ func (s State) ReviewSubmission(
 			f := newObservedSite(site.Site, site.Settings, site.Record, observation)
 			failed := cmp.Or(f.checkIdentity(), s.checkRename(next, f))
 			if stored := s.Sites[name]; !stored.isIdle() {
-				failed = cmp.Or(failed, f.source.checkVersionChange(stored.Site.Source),
+				failed = cmp.Or(f.checkMigrationIDIsKept(stored.Site), failed,
+					f.source.checkVersionChange(stored.Site.Source),
 					f.target.checkVersionChange(stored.Site.Target))
 			}
 			if f.source.isHealthy() && f.target.isHealthy() && submission.Step.Action != ActionRecover {

@@ -16,6 +16,8 @@ const (
 	identityPrefix = ReservedStart + "identity/"
 	// identityEnd also ends the range that starts at epochKey, and holds only that key and the identities.
 	identityEnd = ReservedStart + "identity0"
+	// maxIdentityCount bounds that range, which every read through a gateway includes.
+	maxIdentityCount = 32
 )
 
 // MigrationID names one migration. It is 0 in the plan of a migration that v0.3.0 has begun.
@@ -98,13 +100,12 @@ func (s State) CanServe() bool {
 	return s.IsPrimary() || s.IsUnclaimedSource() && (s.Epoch.Number != 0 || isIdentified)
 }
 
-// HasUsableIdentity reports whether a migration may begin on the source s. The id must be new, or that of a migration
-// which was cancelled on this cluster. Processes with any other id may still run, and would take the wrong side.
+// HasUsableIdentity reports whether a migration may begin on the source s. The id must have been made on this cluster,
+// and be new or that of a cancelled migration. Processes with any other id may still run, and would take
+// the wrong side.
 func (s State) HasUsableIdentity() bool {
-	if s.Identity.IsClaimed {
-		return s.IsPrimary()
-	}
-	return s.Migration != 0 && s.Identity.ClusterID == s.ClusterID && !s.IsReverted
+	return s.Migration != 0 && s.Identity.ClusterID == s.ClusterID && !s.IsReverted &&
+		(!s.Identity.IsClaimed || s.IsPrimary())
 }
 
 // claimIdentity makes the cluster foreign to the processes of every other migration.
@@ -117,28 +118,22 @@ func (s *Step) claimIdentity() {
 	}
 }
 
-// PlanIdentity takes the source's response to NewStateRequest. It returns the id of the next migration from that
-// cluster: an unused one that the cluster has, or else newID with the transaction that stores it.
-func PlanIdentity(response *pb.TxnResponse, newID MigrationID) (MigrationID, *pb.TxnRequest, error) {
+// PlanIdentity takes the source's response to NewStateRequest, and returns the transaction that stores id. It never
+// reuses an id that the cluster has, because a copy of the cluster has that too. Earlier ids stay valid until the seed.
+func PlanIdentity(response *pb.TxnResponse, id MigrationID) (*pb.TxnRequest, error) {
 	state, err := ParseState(Source, response)
 	switch {
 	case err != nil:
-		return 0, nil, err
+		return nil, err
 	case state.IsReverted:
-		return 0, nil, ErrReverted
+		return nil, ErrReverted
 	case state.Epoch.Mode != ModeTransparent || state.Epoch.MayHaveAnchors:
-		return 0, nil, fmt.Errorf("%w: the cluster is in an unfinished migration, at epoch %d", ErrRefused,
+		return nil, fmt.Errorf("%w: the cluster is in an unfinished migration, at epoch %d", ErrRefused,
 			state.Epoch.GetDecidedEpoch())
+	case len(response.Responses[0].GetResponseRange().Kvs) >= maxIdentityCount:
+		return nil, fmt.Errorf("%w: the cluster has %d ids or more; use one that init has printed, or delete the "+
+			"unused keys with the prefix %q", ErrRefused, maxIdentityCount-1, identityPrefix)
 	}
-	for _, pair := range response.Responses[0].GetResponseRange().Kvs {
-		if !isIdentity(pair.Key) {
-			continue
-		}
-		if id, identity, err := parseIdentity(pair); err != nil || identity == (Identity{ClusterID: state.ClusterID}) {
-			return id, nil, err
-		}
-	}
-	put := newPut(getIdentityKey(newID), encodeValue(Identity{ClusterID: state.ClusterID}), 0)
-	return newID, &pb.TxnRequest{Compare: state.listGuards(),
-		Success: []*pb.RequestOp{put, newDelete(repairKey, "")}}, nil
+	put := newPut(getIdentityKey(id), encodeValue(Identity{ClusterID: state.ClusterID}), 0)
+	return &pb.TxnRequest{Compare: state.listGuards(), Success: []*pb.RequestOp{put, newDelete(repairKey, "")}}, nil
 }

@@ -23,12 +23,20 @@ const maxRepairedKeyCount = branchWidth * branchWidth
 // the repair, so the standby needs a new seed.
 var ErrKeysDeleted = errors.New("a client that bypasses the gateways has deleted the reserved keys")
 
-// DeletesKeys reports whether the revision deletes the epoch key, or the identity key of id.
-func (r Revision) DeletesKeys(id MigrationID) bool {
-	identityKey := getIdentityKey(id)
-	return slices.ContainsFunc(r.Events, func(event *mvccpb.Event) bool {
-		return event.Type == mvccpb.DELETE && (string(event.Kv.Key) == epochKey || string(event.Kv.Key) == identityKey)
-	})
+func (r Revision) deletesEpoch() bool {
+	return slices.ContainsFunc(r.Events,
+		func(event *mvccpb.Event) bool { return event.Type == mvccpb.DELETE && string(event.Kv.Key) == epochKey })
+}
+
+// NewKeyCountsRequest returns the read that counts the epoch and identity keys at each revision, from last to first.
+func NewKeyCountsRequest(first, last int64) *pb.TxnRequest {
+	request := &pb.TxnRequest{}
+	for revision := last; revision >= first; revision-- {
+		count := newRange(epochKey, identityEnd)
+		count.GetRequestRange().Revision, count.GetRequestRange().CountOnly = revision, true
+		request.Success = append(request.Success, count)
+	}
+	return request
 }
 
 // AtRevision returns a copy of request, which has only ranges, that reads at revision.

@@ -81,7 +81,7 @@ func (s State) PlanDiscard(standby State, seed replication.SeedID, revision int6
 // ListStrayEvents returns the clients' events of a revision that only a standby holds. It omits the end of a lease and
 // a misplaced replay, because the primary lacks no write of theirs.
 func (r Revision) ListStrayEvents() []*mvccpb.Event {
-	if r.DeletesKeys(0) {
+	if r.deletesEpoch() {
 		return r.GetClientEvents()
 	}
 	isReplay := slices.ContainsFunc(r.Events,

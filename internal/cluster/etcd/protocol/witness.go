@@ -35,7 +35,7 @@ var ErrReverted = errors.New("the cluster has restarted from older data, and lac
 type Witness struct {
 	Epoch    Epoch
 	Revision int64
-	// Event, unless it is nil, is the last one of a recent revision.
+	// Event, unless it is nil, is GetLastEvent of a recent revision.
 	Event *mvccpb.Event
 }
 
@@ -47,10 +47,20 @@ func (s State) GetWitness() Witness {
 	return Witness{Epoch: s.Epoch, Revision: s.getReplayedRevision()}
 }
 
-// GetLastEvent returns the revision's last event that both clusters have, or nil.
+// GetLastEvent returns the revision's last put that both clusters have and that the revision has left in place. Of a
+// revision without puts it returns a delete, whose key therefore existed before. Otherwise it returns nil.
 func (r Revision) GetLastEvent() *mvccpb.Event {
+	hasPut := slices.ContainsFunc(r.Events,
+		func(event *mvccpb.Event) bool { return event.Type == mvccpb.PUT && IsMirrored(event.Kv.Key) })
+	isDeletedLater := map[string]bool{}
 	for _, event := range slices.Backward(r.Events) {
-		if IsMirrored(event.Kv.Key) {
+		switch key := event.Kv.Key; {
+		case !IsMirrored(key):
+		case !hasPut:
+			return event
+		case event.Type == mvccpb.DELETE:
+			isDeletedLater[string(key)] = true
+		case !isDeletedLater[string(key)]:
 			return event
 		}
 	}
@@ -72,6 +82,14 @@ func (s State) IsBehind(witness Witness) bool {
 	return s.MustHold(witness) && (s.Epoch.Number < witness.Epoch.Number || s.Revision < witness.Revision)
 }
 
+// ListRevisions returns those at which the key of w.Event shows whether a history has that event.
+func (w Witness) ListRevisions() []int64 {
+	if revision := w.Event.Kv.ModRevision; w.Event.Type == mvccpb.DELETE {
+		return []int64{revision, revision - 1}
+	}
+	return []int64{w.Event.Kv.ModRevision}
+}
+
 // NewKeyRequest returns the read of the key of w.Event at revision, or at the latest one if that is 0.
 func (w Witness) NewKeyRequest(revision int64) *pb.TxnRequest {
 	read := newRange(string(w.Event.Kv.Key), "")
@@ -83,6 +101,8 @@ func (w Witness) NewKeyRequest(revision int64) *pb.TxnRequest {
 func (w Witness) IsContradicted(response *pb.TxnResponse, revision int64) bool {
 	pairs, expected := response.Responses[0].GetResponseRange().Kvs, w.Event.Kv
 	switch {
+	case revision != 0 && revision < expected.ModRevision:
+		return len(pairs) == 0 // The event is a delete.
 	case len(pairs) == 0:
 		return w.Event.Type == mvccpb.PUT && revision == expected.ModRevision
 	case pairs[0].ModRevision != expected.ModRevision:
