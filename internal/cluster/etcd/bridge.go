@@ -196,23 +196,17 @@ func newKeyCounter(ctx context.Context, primary Cluster) protocol.KeyCounter {
 func (b *Bridge) MaintainLeases(ctx context.Context, standby protocol.Side) {
 	var schedule protocol.RenewalSchedule
 	b.repeatTask(ctx, standby, renewalInterval, func() error {
-		state, err := b.ReadState(ctx, standby, 0)
-		if err != nil || state.Epoch.Number == 0 || state.IsReverted {
-			return cmp.Or(err, state.CheckOwn()) // The cluster is no standby of this migration.
+		for {
+			state, err := b.ReadState(ctx, standby, 0)
+			if err != nil || state.Epoch.Number == 0 || state.IsReverted {
+				return cmp.Or(err, state.CheckOwn()) // The cluster is no standby of this migration.
+			}
+			if state.IsPrimary() {
+				return b.advanceCleanup(ctx, state)
+			}
+			if hasBacklog, err := b.renewDueLeases(ctx, standby, &schedule); !hasBacklog {
+				return err
+			}
 		}
-		if state.IsPrimary() {
-			return b.advanceCleanup(ctx, state)
-		}
-		leases, err := b.listLeases(ctx, standby)
-		if err != nil {
-			return err
-		}
-		now := b.Clock.GetTime()
-		dueIDs := schedule.ListDue(leases, now)
-		ttls, err := b.Clusters[standby].Renew(ctx, dueIDs)
-		for index, ttl := range ttls {
-			schedule.RecordRenewal(dueIDs[index], ttl, now)
-		}
-		return err
 	})
 }

@@ -3,7 +3,11 @@ package etcd
 import (
 	"context"
 	"sync"
+	"time"
 )
+
+// spareWorkerDelay is for how long a batch waits for a regular worker before it takes a spare one.
+const spareWorkerDelay = 50 * time.Millisecond
 
 // Batcher merges concurrent calls into executions. A call's execution starts after the call does.
 type Batcher[Item, Result any] struct {
@@ -13,6 +17,8 @@ type Batcher[Item, Result any] struct {
 	// next has not started, and is nil if no call waits for one.
 	next            *batch[Item, Result]
 	freeWorkerCount int
+	// freeSpareCount counts further workers. While executions are slow, they keep a call from waiting for two of them.
+	freeSpareCount int
 }
 
 type batch[Item, Result any] struct {
@@ -36,6 +42,8 @@ func (b *Batcher[Item, Result]) Submit(ctx context.Context, items ...Item) (resu
 		if b.freeWorkerCount > 0 {
 			b.freeWorkerCount--
 			go b.runWorker()
+		} else if waiting := b.next; b.freeSpareCount > 0 {
+			time.AfterFunc(spareWorkerDelay, func() { b.runSpareWorker(waiting) })
 		}
 	}
 	joined, index := b.next, len(b.next.items)
@@ -51,9 +59,28 @@ func (b *Batcher[Item, Result]) Submit(ctx context.Context, items ...Item) (resu
 
 func (b *Batcher[Item, Result]) runWorker() {
 	for taken := b.takeBatch(); taken != nil; taken = b.takeBatch() {
-		taken.result, taken.err = b.execute(taken.items)
-		close(taken.done)
+		b.executeBatch(taken)
 	}
+}
+
+// runSpareWorker executes waiting unless it has started.
+func (b *Batcher[Item, Result]) runSpareWorker(waiting *batch[Item, Result]) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.next != waiting {
+		return
+	}
+	b.next = nil
+	b.freeSpareCount--
+	b.mutex.Unlock()
+	b.executeBatch(waiting)
+	b.mutex.Lock()
+	b.freeSpareCount++
+}
+
+func (b *Batcher[Item, Result]) executeBatch(taken *batch[Item, Result]) {
+	taken.result, taken.err = b.execute(taken.items)
+	close(taken.done)
 }
 
 // takeBatch frees the worker if it returns nil.

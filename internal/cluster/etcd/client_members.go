@@ -35,11 +35,11 @@ const (
 
 var errAbandoned = errors.New("it stopped answering, or an election interrupted the call")
 
-// member is one etcd process. memberSet.mutex guards the fields after idleStreams.
+// member is one etcd process. memberSet.mutex guards the fields after renewals.
 type member struct {
-	*grpc.ClientConn
-	address     string
-	idleStreams chan renewalStream
+	*memberConnections
+	address  string
+	renewals streamPool
 	// isProbed is true once a probe has ended, and isHealthy if the last one succeeded.
 	isProbed, isHealthy bool
 	isProbing           bool
@@ -136,13 +136,12 @@ func newMemberSet(addresses []string, dial func(address string) (*grpc.ClientCon
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &memberSet{stopProbes: cancel, probed: make(chan struct{}), contactTime: time.Now().Add(-time.Hour)}
 	for _, address := range addresses {
-		connection, err := dial(address)
+		connections, err := newMemberConnections(address, dial)
 		if err != nil {
 			s.Close()
 			return nil, err
 		}
-		added := &member{ClientConn: connection, address: address,
-			idleStreams: make(chan renewalStream, maxIdleStreamCount)}
+		added := &member{memberConnections: connections, address: address}
 		added.callContext, added.cancelCalls = context.WithCancel(context.Background())
 		s.members = append(s.members, added)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,14 +17,83 @@ const (
 	renewalStreamCount = 64
 	// maxIdleStreamCount bounds the streams that a member keeps for later renewals.
 	maxIdleStreamCount = 8 * renewalStreamCount
+	// overdueCheckDelay is for how long a renewal is unanswered before its lease is inspected for an overdueHandler.
+	overdueCheckDelay = 200 * time.Millisecond
 	// unanswered is no TTL.
 	unanswered = -1
 )
 
+// overdueHandler gets the id of a lease whose renewal is unanswered, and that has less than a second left. etcd holds
+// the renewal of an overdue lease, and the rest of its stream, until it has revoked that lease.
+type overdueHandler func(leaseID int64)
+
+type overdueHandlerKey struct{}
+
+// withOverdueHandler makes each Client.Renew with the returned context report to handle.
+func withOverdueHandler(ctx context.Context, handle overdueHandler) context.Context {
+	return context.WithValue(ctx, overdueHandlerKey{}, handle)
+}
+
 // renewalStream has no unanswered request while it is idle.
 type renewalStream struct {
 	pb.Lease_LeaseKeepAliveClient
-	cancel context.CancelFunc
+	// ctx ends with the stream, and has its error as the cause.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	ttls   chan int64
+}
+
+// receiveAnswers also runs while the stream is idle, because gRPC reports a lost connection only to Recv.
+func (s *renewalStream) receiveAnswers() {
+	for s.ctx.Err() == nil {
+		response, err := s.Recv()
+		if err != nil {
+			s.cancel(err)
+			return
+		}
+		select {
+		case s.ttls <- max(response.TTL, 0):
+		case <-s.ctx.Done():
+		}
+	}
+}
+
+// streamPool holds a member's idle streams. Invariant: it has none while openingCount is positive. gRPC delays a new
+// stream at the member's limit of concurrent streams, and an idle one would never free its share of that.
+type streamPool struct {
+	mutex        sync.Mutex
+	idleStreams  []*renewalStream
+	openingCount int
+}
+
+// takeStream returns an idle stream that has not ended, or else the result of open.
+func (p *streamPool) takeStream(open func() (*renewalStream, error)) (*renewalStream, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for len(p.idleStreams) > 0 {
+		lastIndex := len(p.idleStreams) - 1
+		stream := p.idleStreams[lastIndex]
+		p.idleStreams = slices.Delete(p.idleStreams, lastIndex, lastIndex+1)
+		if stream.ctx.Err() == nil {
+			return stream, nil
+		}
+	}
+	p.openingCount++
+	p.mutex.Unlock()
+	stream, err := open()
+	p.mutex.Lock()
+	p.openingCount--
+	return stream, err
+}
+
+func (p *streamPool) releaseStream(stream *renewalStream) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.openingCount > 0 || len(p.idleStreams) == maxIdleStreamCount {
+		stream.cancel(nil)
+		return
+	}
+	p.idleStreams = append(p.idleStreams, stream)
 }
 
 // Renew renews leaseIDs roughly in their order. With an error it returns the TTLs of a prefix of them.
@@ -50,13 +120,12 @@ func (c *Client) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) {
 
 // renewOnStream pipelines the renewals of the leases whose index is a multiple of renewalStreamCount.
 func (c *Client) renewOnStream(ctx context.Context, selected *member, leaseIDs, ttls []int64) error {
-	stream, err := c.takeRenewalStream(selected)
+	stream, err := selected.renewals.takeStream(func() (*renewalStream, error) {
+		return c.openRenewalStream(ctx, selected)
+	})
 	if err != nil {
-		return err
+		return fmt.Errorf("open a keepalive stream to etcd member %s: %w", selected.address, err)
 	}
-	stopCancellation, timer := context.AfterFunc(ctx, stream.cancel), time.AfterFunc(callTimeout, stream.cancel)
-	defer stopCancellation()
-	defer timer.Stop()
 	sent := make(chan struct{})
 	go func() {
 		defer close(sent)
@@ -66,46 +135,66 @@ func (c *Client) renewOnStream(ctx context.Context, selected *member, leaseIDs, 
 			}
 		}
 	}()
+	timer := time.NewTimer(overdueCheckDelay)
+	defer timer.Stop()
 	for index := 0; index < len(leaseIDs); index += renewalStreamCount {
-		response, err := stream.Recv()
-		if err != nil {
-			stream.cancel()
+		if ttls[index], err = stream.waitForTTL(ctx, timer, selected, leaseIDs[index]); err != nil {
+			stream.cancel(err)
 			return fmt.Errorf("renew lease %x on etcd member %s: %w", leaseIDs[index], selected.address, err)
 		}
-		ttls[index] = max(response.TTL, 0)
-		timer.Reset(callTimeout)
 	}
 	<-sent
-	idleStreams := selected.idleStreams
-	if !stopCancellation() || !timer.Stop() {
-		idleStreams = nil
-	}
-	select {
-	case idleStreams <- stream:
-	default:
-		stream.cancel()
-	}
+	selected.renewals.releaseStream(stream)
 	return nil
 }
 
-// takeRenewalStream returns a stream that lasts until the member's calls are cancelled.
-func (c *Client) takeRenewalStream(selected *member) (renewalStream, error) {
-	for {
+// waitForTTL returns the stream's next answer, which is for leaseID, or else unanswered and an error.
+func (s *renewalStream) waitForTTL(ctx context.Context, timer *time.Timer, selected *member, leaseID int64,
+) (int64, error) {
+	timer.Reset(overdueCheckDelay)
+	for isChecked := false; ; isChecked = true {
 		select {
-		case idle := <-selected.idleStreams:
-			if idle.Context().Err() == nil {
-				return idle, nil
-			}
-			idle.cancel()
-		default:
-			c.mutex.Lock()
-			ctx, cancel := context.WithCancel(selected.callContext)
-			c.mutex.Unlock()
-			stream, err := pb.NewLeaseClient(selected).LeaseKeepAlive(ctx)
-			if err != nil {
-				cancel()
-			}
-			return renewalStream{stream, cancel}, err
+		case ttl := <-s.ttls:
+			return ttl, nil
+		case <-s.ctx.Done():
+			return unanswered, context.Cause(s.ctx)
+		case <-ctx.Done():
+			return unanswered, context.Cause(ctx)
+		case <-timer.C:
+		}
+		if isChecked {
+			return unanswered, context.DeadlineExceeded
+		}
+		timer.Reset(callTimeout - overdueCheckDelay)
+		if handle, found := ctx.Value(overdueHandlerKey{}).(overdueHandler); found {
+			go selected.reportIfOverdue(ctx, leaseID, handle)
 		}
 	}
+}
+
+func (m *member) reportIfOverdue(ctx context.Context, leaseID int64, handle overdueHandler) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	lease, err := pb.NewLeaseClient(m).LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: leaseID})
+	if err == nil && lease.GrantedTTL > 0 && lease.TTL <= 0 {
+		handle(leaseID)
+	}
+}
+
+// openRenewalStream returns a stream that lasts until the member's calls are cancelled. ctx ends only the wait for it.
+func (c *Client) openRenewalStream(ctx context.Context, selected *member) (_ *renewalStream, err error) {
+	stream := &renewalStream{ttls: make(chan int64, 1)}
+	c.mutex.Lock()
+	stream.ctx, stream.cancel = context.WithCancelCause(selected.callContext)
+	c.mutex.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	stopCancellation := context.AfterFunc(ctx, func() { stream.cancel(context.Cause(ctx)) })
+	defer stopCancellation()
+	if stream.Lease_LeaseKeepAliveClient, err = pb.NewLeaseClient(selected).LeaseKeepAlive(stream.ctx); err != nil {
+		stream.cancel(err)
+		return nil, err
+	}
+	go stream.receiveAnswers()
+	return stream, nil
 }

@@ -3,8 +3,6 @@ package etcd
 import (
 	"fmt"
 
-	"google.golang.org/grpc"
-
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/network"
@@ -32,7 +30,7 @@ func OpenSite(site plan.Site, dial network.DialFunc) (*Connections, error) {
 		if planned.Version == codec.V2 {
 			c.Clients[side], err = newV2Client(site.Name, planned, dial)
 		} else if err == nil {
-			c.Clients[side], err = NewClient(planned.Endpoints, credentials, grpc.WithContextDialer(dial))
+			c.Clients[side], err = NewClient(planned.Endpoints, credentials, withMemberDialer(dial))
 		}
 		if err != nil {
 			c.Close()

@@ -17,18 +17,14 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-const (
-	// defaultTimeout is that of a request without a deadline. It leaves time to read millions of keys.
-	defaultTimeout = time.Minute
-	// renewalWorkerCount bounds the concurrent batches of renewals. An overdue lease delays its batch until it ends.
-	renewalWorkerCount = 8
-)
+// defaultTimeout is that of a request without a deadline. It leaves time to read millions of keys.
+const defaultTimeout = time.Minute
 
 // service is a kv.Service for package etcdapi only: it ignores request ids, so it cannot serve library clients.
 type service struct {
 	gateway                                *etcd.Gateway
 	history                                *history
-	renewals                               *etcd.Batcher[int64, []int64]
+	renewals                               *etcd.Renewer
 	keyReader                              *keyReader
 	stopBatches                            context.CancelFunc
 	logger                                 *slog.Logger
@@ -41,17 +37,12 @@ type service struct {
 
 func newService(site siteUpstream, logger *slog.Logger) *service {
 	ctx, cancel := context.WithCancel(context.Background())
-	renew := func(leaseIDs []int64) ([]int64, error) {
-		ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
-		defer cancel()
-		return site.Renew(ctx, leaseIDs)
-	}
 	return &service{gateway: site.Gateway, history: newHistory(site), stopBatches: cancel, logger: logger,
 		readSlots: newAdaptiveSlots(), writeSlots: newAdaptiveSlots(),
 		sharedReadSlots: &slots{minCount: sharedReadSlotCount, maxCount: sharedReadSlotCount},
 		failureLog:      rate.Sometimes{Interval: time.Second},
 		keyReader:       newKeyReader(ctx, site.Txn),
-		renewals:        etcd.NewBatcher(renewalWorkerCount, renew)}
+		renewals:        site.NewRenewer(ctx)}
 }
 
 // Open implements kv.Service.
@@ -153,13 +144,13 @@ func (s *service) renewLeases(ctx context.Context, requested []kv.LeaseID) (*kv.
 	for index, leaseID := range requested {
 		leaseIDs[index] = int64(leaseID)
 	}
-	ttls, firstIndex, err := s.renewals.Submit(ctx, leaseIDs...)
+	ttls, err := s.renewals.Renew(ctx, leaseIDs)
 	if err != nil {
 		return nil, err
 	}
 	response := &kv.Response{Leases: make([]kv.Lease, len(requested))}
 	for index, leaseID := range requested {
-		response.Leases[index] = kv.Lease{ID: leaseID, TTLSeconds: ttls[firstIndex+index]}
+		response.Leases[index] = kv.Lease{ID: leaseID, TTLSeconds: ttls[index]}
 	}
 	return response, nil
 }

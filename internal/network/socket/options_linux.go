@@ -38,6 +38,18 @@ func LimitUnsentBytes(conn net.Conn, byteCount int) {
 	})
 }
 
+// SetUnreachableTimeout makes the kernel close conn once the peer's kernel has acknowledged nothing for timeout, which
+// must exceed 2 s. An idle connection sends a keepalive each second. A paused peer keeps the connection, unless its
+// receive buffer is full for that long. conn may be wrapped as for MarkClient.
+func SetUnreachableTimeout(conn net.Conn, timeout time.Duration) {
+	controlSocket(conn, func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_KEEPALIVE, 1)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, 1)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_KEEPINTVL, 1)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+}
+
 // GetStatistics returns the kernel's statistics of conn, which may be wrapped as for MarkClient.
 // They are zero if conn has no TCP socket or is closed.
 func GetStatistics(conn net.Conn) (statistics Statistics) {

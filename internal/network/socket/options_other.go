@@ -16,6 +16,9 @@ func UseLinearTimeouts(net.Conn) {}
 // LimitUnsentBytes has an effect only on Linux.
 func LimitUnsentBytes(net.Conn, int) {}
 
+// SetUnreachableTimeout has an effect only on Linux.
+func SetUnreachableTimeout(net.Conn, time.Duration) {}
+
 // GetStatistics returns zero statistics, except on Linux.
 func GetStatistics(net.Conn) Statistics { return Statistics{} }
 
