@@ -140,12 +140,19 @@ func (t *tick) passesFirstInspection() bool {
 	return isDone && failed == nil
 }
 
+// getCatchUpTimeout is for how long a standby may stay at one revision. Before its first replay, a bridge may have to
+// copy and scan a snapshot of the primary.
+func (f *observedSite) getCatchUpTimeout() time.Duration {
+	const minSnapshotBytesPerSecond = 10 << 20
+	return seedStallTimeout + time.Duration(f.primary.latest.DatabaseBytes/minSnapshotBytesPerSecond)*time.Second
+}
+
 func (t *tick) waitForCatchUp() {
-	failed, position := t.checkMirror(), t.standby.latest.Position.Revision
-	if t.measureDuration(timerKey{kind: timerSeedProgress, value: uint64(position)}) >= seedStallTimeout {
+	failed, position, timeout := t.checkMirror(), t.standby.latest.Position.Revision, t.getCatchUpTimeout()
+	if t.measureDuration(timerKey{kind: timerSeedProgress, value: uint64(position)}) >= timeout {
 		t.endOperation(OutcomeInterrupted,
 			fmt.Sprintf("cluster %s has stayed at revision %d for %s: %s; check the bridges' logs; next: %s",
-				t.standby.Name, position, seedStallTimeout, failed.reason, commandSeed))
+				t.standby.Name, position, timeout, failed.reason, commandSeed))
 		return
 	}
 	t.reportActivity("seeding: cluster %s is %d revisions behind: %s", t.standby.Name, t.countUnacknowledgedRevisions(),
