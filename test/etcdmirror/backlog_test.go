@@ -5,6 +5,8 @@ package etcdmirror
 import (
 	"context"
 	"fmt"
+	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -132,4 +134,36 @@ func TestV2ReplaysALargeValueWithADirectClientsLease(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	s.startBridge()
 	requireEqualHistories(t, expected, actual, after, s.waitForMirror())
+}
+
+func requireUnhashedLeader(t *testing.T, cluster *realCluster) {
+	t.Helper()
+	url := "http://" + cluster.addresses[cluster.findLeader()] + "/metrics"
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+	testsupport.RequireNoError(t, err)
+	response, err := http.DefaultClient.Do(request)
+	testsupport.RequireNoError(t, err)
+	defer response.Body.Close()
+	page, err := io.ReadAll(response.Body)
+	if err != nil || !strings.Contains(string(page), "\netcd_mvcc_hash_rev_duration_seconds_count 0\n") {
+		t.Errorf("the metrics at %s have the error %v or a hash, expected neither", url, err)
+	}
+}
+
+func TestInspectionComparesALargeLeaderWithoutItsHash(t *testing.T) {
+	s := startRealSite(t, 2)
+	for index := range 40 {
+		_, err := s.clusters[protocol.Source].direct.Put(t.Context(), fmt.Sprint(index), strings.Repeat("x", 1<<20))
+		testsupport.RequireNoError(t, err)
+	}
+	s.openSeed()
+	first, _ := s.saveSnapshot()
+	adapter := s.startAdapter()
+	requireFailures(t, adapter)
+	second, _ := s.saveSnapshot()
+	s.clusters[protocol.Target].restoreSnapshots(first, second)
+	requireFailures(t, adapter, "members")
+	for _, cluster := range s.clusters {
+		requireUnhashedLeader(t, cluster)
+	}
 }

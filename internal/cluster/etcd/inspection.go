@@ -10,14 +10,20 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
 // checkAttemptCount bounds the attempts of a check, which a compaction, an election or a busy member may interrupt.
 const checkAttemptCount = 5
+
+// maxHashedLeaderBytes bounds the database of a leader that is asked for its hash. etcd applies no write while it reads
+// every event for that.
+const maxHashedLeaderBytes = 32 << 20
 
 // supportedVersions is in ascending order.
 var supportedVersions = []string{"3.4", "3.5", "3.6", "3.7"}
@@ -224,8 +230,9 @@ func (i *inspection) compareHashes(ctx context.Context, side protocol.Side) erro
 		}
 		revision = max(revision, header.Revision)
 	}
+	hashed, leader := splitLargeLeader(i.members[side])
 	var first *pb.HashKVResponse
-	for _, inspected := range i.members[side] {
+	for _, inspected := range hashed {
 		hash, err := inspected.readHash(ctx, revision)
 		first = cmp.Or(first, hash)
 		isDifferent := errors.Is(err, rpctypes.ErrGRPCFutureRev)
@@ -237,15 +244,60 @@ func (i *inspection) compareHashes(ctx context.Context, side protocol.Side) erro
 			return fmt.Errorf("hash %s: %w", inspected.address, rpctypes.ErrGRPCCompacted)
 		}
 		if isDifferent || hash.Hash != first.Hash {
-			i.fail("members", "replace the damaged member, as etcd's guide to data corruption describes",
-				"the members of cluster %s differ: %s does not hold the same keys as the others at revision %d",
-				i.planned[side].Name, inspected.address, revision)
+			i.failDifferentMember(side, inspected.member, revision)
+			return nil
+		}
+	}
+	if leader != nil && len(hashed) > 0 {
+		if isEqual, err := haveEqualKeys(ctx, leader, hashed[0].member, revision); err != nil {
+			return fmt.Errorf("compare %s with %s: %w", leader.address, hashed[0].address, err)
+		} else if !isEqual {
+			i.failDifferentMember(side, leader, revision)
 			return nil
 		}
 	}
 	i.pass("members", "%d members of cluster %s run etcd %s, and have the same hash at revision %d",
 		len(i.members[side]), i.planned[side].Name, getMinorVersion(i.members[side][0].status.Version), revision)
 	return nil
+}
+
+func (i *inspection) failDifferentMember(side protocol.Side, different *member, revision int64) {
+	i.fail("members", "replace the damaged member, as etcd's guide to data corruption describes",
+		"the members of cluster %s differ: %s does not hold the same keys as the others at revision %d",
+		i.planned[side].Name, different.address, revision)
+}
+
+// splitLargeLeader separates the leader from the other members, if its hash would stall the clients' writes.
+func splitLargeLeader(members []inspectedMember) (others []inspectedMember, leader *member) {
+	for _, inspected := range members {
+		if status := inspected.status; leader == nil && status.Leader == status.Header.MemberId &&
+			status.DbSize > maxHashedLeaderBytes {
+			leader = inspected.member
+		} else {
+			others = append(others, inspected)
+		}
+	}
+	return others, leader
+}
+
+// haveEqualKeys compares the keys that exist at revision, which follower has, but not their history.
+func haveEqualKeys(ctx context.Context, leader, follower *member, revision int64) (bool, error) {
+	if header, err := leader.readHeaderWithTimeout(ctx); err != nil || header.Revision < revision {
+		return false, err
+	}
+	var results [2]*replication.ScanResult
+	group, ctx := errgroup.WithContext(ctx)
+	for index, scanned := range []*member{leader, follower} {
+		group.Go(func() (err error) {
+			request := &replication.ScanRequest{Revision: kv.Revision(revision)}
+			results[index], err = scanKeys(ctx, pb.NewKVClient(scanned), request)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return false, err
+	}
+	return slices.Equal(results[0].BucketHashes, results[1].BucketHashes), nil
 }
 
 func (m *member) readHeaderWithTimeout(ctx context.Context) (*pb.ResponseHeader, error) {

@@ -14,6 +14,7 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/network/access"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 )
 
 const (
@@ -23,6 +24,10 @@ const (
 	maxScanKeyCount = 16384
 	// scanPairOverheadBytes covers the numeric fields of a key.
 	scanPairOverheadBytes = 24
+	// A scan shortens its prefix after a range with fewer keys than minRangeKeyCount, and lengthens it after one with
+	// more than maxRangeKeyCount.
+	minRangeKeyCount = 64
+	maxRangeKeyCount = 4 * maxScanKeyCount
 )
 
 // Scan hashes the keys and anchors of one member of side, which it reads without its leader. It waits for the revision.
@@ -32,11 +37,18 @@ func (a *Adapter) Scan(ctx context.Context, side protocol.Side, memberIndex int,
 	if err := a.waitForStart(ctx); err != nil {
 		return nil, err
 	}
-	client := pb.NewKVClient(a.connections.Clients[side].members[memberIndex])
+	return scanKeys(ctx, pb.NewKVClient(a.connections.Clients[side].members[memberIndex]), request)
+}
+
+// scanKeys bounds each page's range by a prefix. Whatever the limit, etcd counts every key of a range, and applies no
+// write meanwhile. Pages that all reached to the last key would also take quadratic time.
+func scanKeys(ctx context.Context, client pb.KVClient, request *replication.ScanRequest,
+) (*replication.ScanResult, error) {
 	result := &replication.ScanResult{BucketHashes: make([]uint64, replication.ScanBucketCount)}
 	page := &pb.RangeRequest{Key: []byte{0}, RangeEnd: []byte{0}, Revision: int64(request.Revision),
 		Serializable: true, Limit: minScanKeyCount}
-	for {
+	for prefixLength := 0; ; {
+		page.RangeEnd = kv.Prefix(string(page.Key[:min(prefixLength, len(page.Key))])).End
 		response, err := client.Range(ctx, page)
 		if errors.Is(err, rpctypes.ErrGRPCFutureRev) && wakeup.Sleep(ctx, idleInterval) {
 			continue
@@ -64,10 +76,26 @@ func (a *Adapter) Scan(ctx context.Context, side protocol.Side, memberIndex int,
 				result.Keys = append(result.Keys, replication.KeyHash{Key: pair.Key, Hash: hash})
 			}
 		}
-		if !response.More {
+		switch {
+		case response.More:
+			first, last := response.Kvs[0].Key, response.Kvs[len(response.Kvs)-1].Key
+			if page.Key = append(slices.Clip(last), 0); response.Count > maxRangeKeyCount {
+				prefixLength = max(prefixLength+1, countCommonBytes(first, last))
+			}
+			page.Limit = min(max(page.Limit*scanPageBytes/pageBytes, minScanKeyCount), 4*page.Limit, maxScanKeyCount)
+		case (kv.KeyRange{End: page.RangeEnd}).IsUnbounded():
 			return result, nil
+		default:
+			if page.Key = page.RangeEnd; response.Count < minRangeKeyCount {
+				prefixLength = min(prefixLength, len(page.Key)) - 1
+			}
 		}
-		page.Key = append(slices.Clip(response.Kvs[len(response.Kvs)-1].Key), 0)
-		page.Limit = min(max(page.Limit*scanPageBytes/pageBytes, minScanKeyCount), 4*page.Limit, maxScanKeyCount)
 	}
+}
+
+func countCommonBytes(a, b []byte) (count int) {
+	for count < min(len(a), len(b)) && a[count] == b[count] {
+		count++
+	}
+	return count
 }

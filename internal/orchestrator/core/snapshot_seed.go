@@ -144,7 +144,7 @@ func (t *tick) passesFirstInspection() bool {
 // copy and scan a snapshot of the primary.
 func (f *observedSite) getCatchUpTimeout() time.Duration {
 	const minSnapshotBytesPerSecond = 10 << 20
-	return seedStallTimeout + time.Duration(f.primary.latest.DatabaseBytes/minSnapshotBytesPerSecond)*time.Second
+	return seedStallTimeout + time.Duration(f.primary.latest.DataBytes/minSnapshotBytesPerSecond)*time.Second
 }
 
 func (t *tick) waitForCatchUp() {
