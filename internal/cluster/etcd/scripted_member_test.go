@@ -111,7 +111,8 @@ func TestWatchOfTheCompactionRevisionEndsWhereEtcdMayOmitDeletes(t *testing.T) {
 		"3.4.35": true, "3.4.36": false, "3.5.17": true, "3.5.18": false, "3.6.0": false,
 	} {
 		reader := (&scriptedMember{version: version, isCompacted: true}).connect(t).OpenWatch(t.Context(), 1, false)
-		if _, err := reader.Read(t.Context(), time.Minute); errors.Is(err, rpctypes.ErrGRPCCompacted) != mayOmitDeletes {
+		_, err := reader.Read(t.Context(), time.Minute)
+		if errors.Is(err, rpctypes.ErrGRPCCompacted) != mayOmitDeletes {
 			t.Errorf("the watch on etcd %s returned %v, expected a compaction: %t", version, err, mayOmitDeletes)
 		}
 		reader.Close()
