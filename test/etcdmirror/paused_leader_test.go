@@ -23,7 +23,8 @@ type formerLeader struct {
 }
 
 func (c connection) ListMembers(ctx context.Context) ([]string, error) {
-	return call(ctx, c, nil, func(*model) ([]string, error) { return []string{"member"}, nil })
+	// The proofs of idle members are stored by address, so the clusters must not share one.
+	return call(ctx, c, nil, func(*model) ([]string, error) { return []string{c.side.String()}, nil })
 }
 
 func (c connection) CountProposals(ctx context.Context, _ string) (protocol.ProposalCounts, error) {
