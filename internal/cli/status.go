@@ -348,7 +348,8 @@ func writeEtcdHostTable(table io.Writer, hosts []core.EtcdHost, maxRowCount int)
 		return cmp.Compare(b.SourceCount, a.SourceCount)
 	})
 	if len(hosts) > maxRowCount {
-		others := core.EtcdHost{Host: fmt.Sprintf("%d more hosts", len(hosts)-maxRowCount)}
+		others := core.EtcdHost{Host: fmt.Sprintf("%d more hosts", len(hosts)-maxRowCount),
+			IsSourceUnknown: hosts[0].IsSourceUnknown}
 		for _, host := range hosts[maxRowCount:] {
 			others.SourceCount += host.SourceCount
 			others.GatewayCount += host.GatewayCount
@@ -356,7 +357,10 @@ func writeEtcdHostTable(table io.Writer, hosts []core.EtcdHost, maxRowCount int)
 		hosts = append(hosts[:maxRowCount], others)
 	}
 	for _, host := range hosts {
-		printLine(table, "  %s\t%s\t%d\t%d\t%s", host.Host, host.Library, host.SourceCount, host.GatewayCount,
-			host.Group)
+		sourceCount := fmt.Sprint(host.SourceCount)
+		if host.IsSourceUnknown {
+			sourceCount = "-"
+		}
+		printLine(table, "  %s\t%s\t%s\t%d\t%s", host.Host, host.Library, sourceCount, host.GatewayCount, host.Group)
 	}
 }

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"time"
+
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -60,6 +62,13 @@ type AdapterStatus struct {
 	ForeignGateway string `field:"11" json:"foreign_gateway,omitempty"`
 	// GatewayProblem says why the gateways could not serve from this cluster, or is empty.
 	GatewayProblem string `field:"4" json:"gateway_problem,omitempty"`
+	// LacksGatewayReports is true if no gateway answers. Status.PeerContactAge is then only the caller's own.
+	LacksGatewayReports bool `field:"20" json:"lacks_gateway_reports,omitempty"`
+	// TransientStall is for how long the gateways have waited for a bulk write's replay or for the target's reads,
+	// while most members of both clusters run. etcd ends an election or an apply by itself. It is 0 otherwise.
+	TransientStall time.Duration `field:"21" json:"transient_stall_ns,omitempty"`
+	// HasSpaceAlarm is true while etcd's NOSPACE alarm is active, whatever the database's size.
+	HasSpaceAlarm bool `field:"22" json:"has_space_alarm,omitempty"`
 	// Obstacle says what would delay this cluster, as a standby, from becoming the primary, or is empty.
 	Obstacle string `field:"10" json:"obstacle,omitempty"`
 }

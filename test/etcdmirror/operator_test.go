@@ -251,7 +251,7 @@ func (s *simulation) abandonCluster(side protocol.Side, shouldDestroy bool) {
 	} else if shouldDestroy {
 		s.clusters[side].isDestroyed = true
 		s.stepCounts["destruction"]++
-		if s.drawChance(0.1) {
+		if s.hasFaults && s.drawChance(0.1) { // A script has no random fault.
 			s.restartOrchestrator()
 		}
 	}

@@ -66,6 +66,8 @@ type leader struct {
 	monitor  *etcd.Monitor
 	director *etcd.Director
 	results  []core.Result
+	// hidesGateways is true while no gateway's status arrives.
+	hidesGateways bool
 	// jobs holds the command in progress on each side.
 	jobs [2]*job
 }
@@ -102,24 +104,31 @@ func (s *simulation) startLeader(ctx context.Context, p *process) {
 	})
 }
 
+// isElecting reports whether the members of side answer p, but have no leader.
+func (p *process) isElecting(side protocol.Side) bool {
+	cluster := p.clusters[side]
+	return p.now < cluster.leaderlessUntil && !cluster.isDestroyed && p.now >= p.cutUntil[side]
+}
+
 // getObservation shows each cluster as one member, which answers during an election too.
 func (l *leader) getObservation() (observation core.Observation) {
 	for _, side := range sides {
 		var gateways []etcd.GatewayStatus
-		for _, gateway := range l.processes[:len(l.gateways)] {
-			if l.now >= gateway.pausedUntil {
+		for index, gateway := range l.processes[:len(l.gateways)] {
+			if l.now >= gateway.pausedUntil && !l.hidesGateways {
 				ages := [2]time.Duration{l.now - gateway.contactTimes[0], l.now - gateway.contactTimes[1]}
-				gateways = append(gateways, etcd.GatewayStatus{ContactAge: ages})
+				gateways = append(gateways, etcd.GatewayStatus{ContactAge: ages,
+					Waits:           new(l.gateways[index].GetWaits()),
+					IsQuorumRunning: [2]bool{gateway.isElecting(protocol.Source), gateway.isElecting(protocol.Target)}})
 			}
 		}
-		status, cluster := l.monitor.DescribeCluster(side), l.clusters[side]
+		status, cluster := l.monitor.DescribeWithGateways(side, gateways), l.clusters[side]
 		status.Adapter.Obstacle = l.director.GetObstacle(side)
-		etcd.AddGatewayReports(&status, side, gateways)
 		view := core.NodeView{Status: &status, Age: l.now - l.contactTimes[side]}
 		status.Node = "member"
 		if l.now >= cluster.leaderlessUntil {
 			status.Leader, status.IsLeader, status.Serving = status.Node, true, true
-		} else if !cluster.isDestroyed && l.now >= l.cutUntil[side] {
+		} else if l.isElecting(side) {
 			view.Age = 0
 		}
 		status.Term = uint64(cluster.leaderlessUntil)

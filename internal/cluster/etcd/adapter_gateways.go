@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -41,9 +42,8 @@ func (a *Adapter) pollGateway(ctx context.Context, address string) {
 		a.recordPoll(address, err, func(server *polledServer) {
 			server.gateway = status
 			server.recordCertificate(answering.AuthInfo)
-			hasContact := status.ContactAge[status.Epoch.Primary] <= maxGatewayContactAge
 			server.view.Status = &replication.Status{
-				Node: status.Name, Serving: hasContact && !status.RefusesPrimary,
+				Node: status.Name, Serving: status.isServing(),
 				FailedRequestCount: status.FailedRequestCount, UnmanagedHosts: status.Hosts,
 			}
 		})
@@ -60,33 +60,39 @@ func (a *Adapter) GetGatewayView() (view cluster.View) {
 	return view
 }
 
-// addGatewayReports needs a.mutex.
-func (a *Adapter) addGatewayReports(status *replication.Status, side protocol.Side) {
+// describeCluster needs a.mutex.
+func (a *Adapter) describeCluster(side protocol.Side) replication.Status {
 	var gateways []GatewayStatus
 	for _, address := range a.site.ListGateways() {
 		if a.getView(address).IsRecent() {
 			gateways = append(gateways, a.servers[address].gateway)
 		}
 	}
+	status := a.monitor.DescribeWithGateways(side, gateways)
 	for _, gateway := range gateways {
 		if uint64(gateway.Migration) != a.site.Migration {
 			status.Adapter.ForeignGateway = gateway.Name
 		}
 	}
-	AddGatewayReports(status, side, gateways)
+	return status
 }
 
-// AddGatewayReports completes a status of side with what the gateways that answer have measured. Their contact with
-// the other cluster replaces the caller's own, because only theirs decides whether clients are served.
-func AddGatewayReports(status *replication.Status, side protocol.Side, gateways []GatewayStatus) {
-	if len(gateways) == 0 {
-		status.Adapter.GatewayProblem = "no gateway answers"
-		return
+// DescribeWithGateways is DescribeCluster with what the gateways that answer have measured. That replaces what the
+// caller's own failed reads suggest, because only the gateways decide whether clients are served.
+func (m *Monitor) DescribeWithGateways(side protocol.Side, gateways []GatewayStatus) replication.Status {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := m.Clock.GetTime()
+	status := m.view.describeCluster(side, now)
+	if sender, epoch := m.view.findSender(); epoch.IsSync() {
+		status.Lag = min(status.Lag, max(m.view.getProvenLag(now), getLongestWait(gateways, sender.GetOther())))
 	}
-	var contactAges []time.Duration
+	if len(gateways) == 0 {
+		status.Adapter.GatewayProblem, status.Adapter.LacksGatewayReports = "no gateway answers", true
+		return status
+	}
 	for _, gateway := range gateways {
-		contactAges = append(contactAges, gateway.ContactAge[side.GetOther()])
-		if gateway.ContactAge[side] > maxGatewayContactAge {
+		if !gateway.reachesCluster(side) {
 			status.Adapter.GatewayProblem = fmt.Sprintf("gateway %q does not reach cluster %s", gateway.Name,
 				status.Cluster)
 		}
@@ -94,6 +100,56 @@ func AddGatewayReports(status *replication.Status, side protocol.Side, gateways 
 			status.WriteLatency = max(status.WriteLatency, gateway.WriteLatency)
 		}
 	}
-	status.PeerContactAge = slices.Min(contactAges)
+	status.PeerContactAge = getMinContactAge(gateways, side.GetOther())
 	status.RelayIdleTime = status.PeerContactAge
+	status.Adapter.TransientStall = getTransientStall(gateways)
+	return status
+}
+
+func (s GatewayStatus) reachesCluster(side protocol.Side) bool {
+	return s.ContactAge[side] <= maxGatewayContactAge
+}
+
+// isServing is false in sync mode without the standby too, because the gateway can then release no result.
+func (s GatewayStatus) isServing() bool {
+	return !s.RefusesPrimary && s.reachesCluster(s.Epoch.Primary) &&
+		(!s.Epoch.IsSync() || s.reachesCluster(s.Epoch.Primary.GetOther()))
+}
+
+// getMinContactAge needs at least one gateway.
+func getMinContactAge(gateways []GatewayStatus, side protocol.Side) time.Duration {
+	age := gateways[0].ContactAge[side]
+	for _, gateway := range gateways {
+		age = min(age, gateway.ContactAge[side])
+	}
+	return age
+}
+
+// getLongestWait ignores a gateway that does not reach the standby, because it would wait whatever the mirror does.
+func getLongestWait(gateways []GatewayStatus, standby protocol.Side) (longest time.Duration) {
+	for _, gateway := range gateways {
+		if gateway.reachesCluster(standby) {
+			longest = max(longest, cmp.Or(gateway.Waits, &ConfirmationWaits{Oldest: gateway.WriteLatency}).Oldest)
+		}
+	}
+	return longest
+}
+
+// getTransientStall returns replication.AdapterStatus.TransientStall. A source that answers no read counts only during
+// a bulk write: a detach costs no seed, and resumes writes sooner than a wait would.
+func getTransientStall(gateways []GatewayStatus) (stall time.Duration) {
+	targetAge := getMinContactAge(gateways, protocol.Target)
+	for _, gateway := range gateways {
+		isLost := func(side protocol.Side) bool {
+			return !gateway.reachesCluster(side) && !gateway.IsQuorumRunning[side]
+		}
+		if gateway.Waits == nil || slices.ContainsFunc(sides, isLost) {
+			continue
+		}
+		stall = max(stall, gateway.Waits.BulkWrite)
+		if targetAge > maxGatewayContactAge {
+			stall = max(stall, targetAge)
+		}
+	}
+	return stall
 }

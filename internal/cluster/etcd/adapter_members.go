@@ -3,6 +3,8 @@ package etcd
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -37,6 +39,15 @@ func formatMemberID(id uint64) string {
 	return fmt.Sprintf("%x", id)
 }
 
+// isSpaceAlarm takes an entry of StatusResponse.Errors, in which etcd lists the alarms of all members as text.
+func isSpaceAlarm(text string) bool { return strings.Contains(text, pb.AlarmType_NOSPACE.String()) }
+
+// copyProgress copies what only a node of v2 reports about its disk, its apply loop and its peers.
+func copyProgress(to, from *replication.Status) {
+	to.LogWriteAge, to.IsDiskFull = from.LogWriteAge, from.IsDiskFull
+	to.BulkProgressAge, to.ConnectedPeers = from.BulkProgressAge, from.ConnectedPeers
+}
+
 func (a *Adapter) pollMember(ctx context.Context, side protocol.Side, polled *member) {
 	// A command that reads the first views then gets whatever the cluster can tell.
 	completeFirstView := sync.OnceFunc(func() {
@@ -64,9 +75,11 @@ func (a *Adapter) pollMember(ctx context.Context, side protocol.Side, polled *me
 				Node: formatMemberID(header.MemberId), Leader: formatMemberID(response.Leader), Term: response.RaftTerm,
 				Instance: replication.InstanceID(header.ClusterId), Position: newPosition(header.Revision),
 				DatabaseBytes: response.DbSizeInUse, DataBytes: response.DbSize,
+				Adapter: replication.AdapterStatus{HasSpaceAlarm: slices.ContainsFunc(response.Errors, isSpaceAlarm)},
 			}
 			if node := a.connections.Clients[side].v2Nodes[polled.address]; node != nil {
 				node.nameStatus(server.view.Status)
+				copyProgress(server.view.Status, node.status.Load())
 			}
 		})
 	}
@@ -124,9 +137,8 @@ func (a *Adapter) GetView(side protocol.Side) (view cluster.View) {
 	defer a.mutex.Unlock()
 	var shared replication.Status
 	if a.monitor != nil {
-		shared = a.monitor.DescribeCluster(side)
+		shared = a.describeCluster(side)
 		shared.Adapter.Obstacle = a.director.GetObstacle(side)
-		a.addGatewayReports(&shared, side)
 	}
 	shared.KeyCount, shared.LeaseCount = a.counts[side].keyCount, a.counts[side].leaseCount
 	planned := []plan.Cluster{a.site.Source, a.site.Target}[side]
@@ -138,6 +150,8 @@ func (a *Adapter) GetView(side protocol.Side) (view cluster.View) {
 			status.Node, status.Leader, status.Term, status.Instance = own.Node, own.Leader, own.Term, own.Instance
 			status.IsLeader, status.Serving = own.Leader == own.Node, own.Leader != ""
 			status.DatabaseBytes, status.DataBytes = own.DatabaseBytes, own.DataBytes
+			status.Adapter.HasSpaceAlarm = own.Adapter.HasSpaceAlarm
+			copyProgress(&status, own)
 			status.MaxDatabaseBytes, status.ExpiredLeaseCount = metrics.quotaBytes, metrics.expiredLeaseCount
 			// A member that was restored from another snapshot has another revision.
 			status.Staged.Complete = status.Staged.Complete && own.Position == shared.Position

@@ -35,6 +35,9 @@ const (
 
 var errAbandoned = errors.New("it stopped answering, or an election interrupted the call")
 
+// errBusy is that of a probe that has timed out on a member that still answers a health check.
+var errBusy = errors.New("it runs, but answers no linearizable read")
+
 // member is one etcd process. memberSet.mutex guards the fields after renewals.
 type member struct {
 	*memberConnections
@@ -185,6 +188,9 @@ func (s *memberSet) runProbes(ctx context.Context, probed *member) {
 			}
 		}
 		cancel()
+		if err != nil && time.Since(start) >= callTimeout && probed.checkHealth(ctx) == nil {
+			err = fmt.Errorf("%w: %w", errBusy, err)
+		}
 		delay = probeInterval
 		if err != nil {
 			status, delay = nil, failedProbeDelay
@@ -202,8 +208,10 @@ func (s *memberSet) recordProbe(probed *member, start time.Time, header *pb.Resp
 	close(s.probed)
 	s.probed = make(chan struct{})
 	if err != nil {
-		// A probe may time out behind the other calls of an overloaded member.
-		if now := time.Now(); now.Sub(start) < callTimeout || probed.isUnresponsive(now, idleTimeout) {
+		// A probe may time out behind the other calls of an overloaded member. A busy member keeps its calls until
+		// another one answers.
+		if now := time.Now(); !errors.Is(err, errBusy) &&
+			(now.Sub(start) < callTimeout || probed.isUnresponsive(now, idleTimeout)) {
 			probed.markFailed()
 		}
 		return

@@ -40,6 +40,8 @@ type Gateway struct {
 	sides [2]observedSide
 	// lastEvent is the latest that a watch has released, or nil.
 	lastEvent *mvccpb.Event
+	// oldestWait and bulkWait are for GetWaits.
+	oldestWait, bulkWait awaitedRevision
 	// visibleRevision is the highest that clients may see.
 	visibleRevision atomic.Int64
 }
@@ -72,7 +74,7 @@ func (g *Gateway) waitForVisibility(ctx context.Context, epoch protocol.Epoch, r
 	if !epoch.IsSync() {
 		return true
 	}
-	for {
+	for awaited := (awaitedRevision{epoch, revision, g.Clock.GetTime()}); ; {
 		for _, side := range []protocol.Side{epoch.Primary.GetOther(), epoch.Primary} {
 			if side == epoch.Primary && g.GetEpoch() == epoch {
 				continue // The primary can decide only in a later epoch.
@@ -83,6 +85,7 @@ func (g *Gateway) waitForVisibility(ctx context.Context, epoch protocol.Epoch, r
 				return verdict == protocol.VerdictRelease
 			}
 		}
+		g.recordWait(&g.oldestWait, awaited)
 		if g.Clock.Sleep(ctx, pollInterval) != nil {
 			return false
 		}
@@ -141,6 +144,7 @@ func (g *Gateway) executeFenced(ctx context.Context, epoch protocol.Epoch,
 ) (*pb.TxnResponse, error) {
 	minRevision := g.GetVisibleRevision()
 	response, err := g.Clusters[epoch.Primary].Txn(ctx, fenced)
+	g.recordWriteSize(epoch, response.GetHeader().GetRevision(), countDeletedKeys(response))
 	switch {
 	case errors.Is(err, ErrNotSent):
 		return nil, errRetry
@@ -273,6 +277,9 @@ func (g *Gateway) watchReaders(ctx context.Context, after int64, open func(proto
 		defer reader.Close()
 		for isConfirmed := false; g.GetEpoch() == epoch && ctx.Err() == nil; {
 			revisions, err := reader.Read(ctx, idleInterval)
+			for _, revision := range revisions {
+				g.recordWriteSize(epoch, revision.Number, int64(len(revision.Events)))
+			}
 			if len(revisions) > 0 && !isConfirmed {
 				err = g.checkRestoredHistory(ctx, epoch, after)
 			}

@@ -30,6 +30,10 @@ type GatewayStatus struct {
 	// ContactAge is indexed by protocol.Side. It is the time since a member last answered a linearizable read, or
 	// else since the gateway's start plus an hour.
 	ContactAge [2]time.Duration
+	// IsQuorumRunning is Liveness.IsQuorumRunning, by protocol.Side.
+	IsQuorumRunning [2]bool
+	// Waits is nil from v0.3.0.
+	Waits *ConfirmationWaits `json:",omitempty"`
 	// FailedRequestCount counts the requests without an answer from etcd, since the gateway's start.
 	FailedRequestCount int64
 	// WriteLatency is that of the longest write that ended in the last second or two, or that still waits.

@@ -75,6 +75,16 @@ func (v *siteView) getPosition(receiver protocol.Side, epoch protocol.Epoch) int
 	return position
 }
 
+// getProvenLag returns for how long the receiver had lacked a revision when its last read began, or 0 if that read is
+// not recent. Unlike Status.Lag, it does not grow while this process is cut off from the receiver.
+func (v *siteView) getProvenLag(now time.Duration) time.Duration {
+	sender, _ := v.findSender()
+	if receiver := sender.GetOther(); len(v.heads) > 0 && now-v.readTimes[receiver] <= maxGatewayContactAge {
+		return max(0, v.startTimes[receiver]-v.heads[0].time)
+	}
+	return 0
+}
+
 // findLoss reports whether side can no longer follow the other cluster, which is the primary of a later or the same
 // epoch. The phase says why.
 func (v *siteView) findLoss(side protocol.Side) (_ replication.Phase, isLost bool) {

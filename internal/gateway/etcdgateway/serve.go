@@ -60,6 +60,8 @@ type Server struct {
 	site        siteUpstream
 	service     *service
 	connections *etcdconn.Table
+	// liveness is indexed by protocol.Side.
+	liveness [2]etcd.Liveness
 	// servingUntil is a time of the site's clock.
 	servingUntil atomic.Int64
 }
@@ -92,6 +94,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer s.service.stopBatches()
 	for _, side := range []protocol.Side{protocol.Source, protocol.Target} {
 		tasks.Go(func() { s.site.PollEpoch(ctx, side) })
+		tasks.Go(func() { s.liveness[side].Run(ctx, s.site.clients[side]) })
 	}
 	tasks.Go(func() { s.service.history.run(ctx) })
 	tasks.Go(func() { s.checkHealth(ctx) })
@@ -164,7 +167,8 @@ func (s *Server) GetStatus() etcd.GatewayStatus {
 	var connections replication.Status
 	s.connections.FillStatus(&connections)
 	return etcd.GatewayStatus{Name: s.config.Own.Name, Epoch: s.site.GetEpoch(), Hosts: connections.UnmanagedHosts,
-		Migration: s.config.Migration, RefusesPrimary: s.site.GetProblem() != nil,
+		Migration: s.config.Migration, RefusesPrimary: s.site.GetProblem() != nil, Waits: new(s.site.GetWaits()),
+		IsQuorumRunning:    [2]bool{s.liveness[0].IsQuorumRunning(), s.liveness[1].IsQuorumRunning()},
 		ContactAge:         [2]time.Duration{s.site.clients[0].GetContactAge(), s.site.clients[1].GetContactAge()},
 		FailedRequestCount: s.service.failedCount.Load(), WriteLatency: s.service.writes.getLongest(time.Now())}
 }

@@ -89,6 +89,10 @@ func (f *observedStatus) checkDatabaseHasSpace() *refusal {
 		return refuseTemporarily(databaseRemedy, "%s, so puts, lease grants and locks are refused",
 			f.primary.describeDatabaseSize())
 	}
+	if f.primary.countNodes(func(status *replication.Status) bool { return status.Adapter.HasSpaceAlarm }) > 0 {
+		return refuseTemporarily("delete keys and compact, then etcdctl defrag and etcdctl alarm disarm on its members",
+			"cluster %s has etcd's NOSPACE alarm, so puts, lease grants and locks are refused", f.primary.Name)
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -16,13 +17,20 @@ func (f *observedSite) countGroupClients() map[string]int64 {
 	return counts
 }
 
-// countSteadyClients returns the fewest clients that group had in any sample, so that short-lived ones do not count.
-func (r *rateTracker) countSteadyClients(group string) int64 {
-	var counts []int64
-	for _, taken := range r.samples {
-		counts = append(counts, taken.clientCounts[group])
-	}
-	return slices.Min(counts)
+// countUncountedServers returns the number of nodes and gateways that may have clients, and have no recent status.
+func (f *observedSite) countUncountedServers() int {
+	return len(f.source.uncountedNodes) + len(f.target.uncountedNodes) + len(f.gateways) - len(f.listRecentGateways())
+}
+
+// countSteadyClients returns the fewest clients that group had in the most complete samples, so that short-lived ones
+// do not count, and a missing status does not count as no clients.
+func (t *tick) countSteadyClients(group string) int64 {
+	// The missing statuses may have arrived since the latest sample.
+	present := sample{clientCounts: t.countGroupClients(), uncountedServerCount: t.countUncountedServers()}
+	return slices.MinFunc(append(slices.Clip(t.rates.samples), present), func(a, b sample) int {
+		return cmp.Or(cmp.Compare(a.uncountedServerCount, b.uncountedServerCount),
+			cmp.Compare(a.clientCounts[group], b.clientCounts[group]))
+	}).clientCounts[group]
 }
 
 // findClientLoss says that too many clients of the current task's group have vanished, or returns "".

@@ -57,9 +57,9 @@ func (t *tick) compareDisks() {
 	}
 }
 
-// discountStall returns the part of stall that a recovery could end. A loss of contact always counts, because contact
-// needs no disk.
+// discountStall returns the part of stall that only a recovery could end. A shared disk stall excuses no loss of
+// contact, because contact needs no disk.
 func (t *tick) discountStall(stall time.Duration) time.Duration {
-	return min(t.discountBulkWrite(stall),
+	return min(t.discountBulkWrite(stall), t.now.Sub(t.transientStallAt),
 		max(t.now.Sub(t.sharedStallAt), t.source.getContactAge(), t.target.getContactAge()))
 }

@@ -17,6 +17,8 @@ type EtcdHost struct {
 	Library      replication.EtcdLibrary `json:"library"`
 	SourceCount  int64                   `json:"source_count"`
 	GatewayCount int64                   `json:"gateway_count"`
+	// IsSourceUnknown is true if the source is etcd, which does not report its connections. SourceCount is then 0.
+	IsSourceUnknown bool `json:"is_source_unknown,omitempty"`
 	// Group is empty for kv.GatewayGroup.
 	Group string `json:"group,omitempty"`
 }
@@ -33,7 +35,8 @@ func (v NodeView) isAnswering() bool { return v.Status != nil && v.Age <= maxSta
 func (f *observedSite) listEtcdHosts() []EtcdHost {
 	hosts := map[EtcdHost]EtcdHost{}
 	addCounts := func(clients replication.HostClients, sourceCount, gatewayCount int64) {
-		key := EtcdHost{Host: clients.Host, Library: clients.Library, Group: clients.Group}
+		key := EtcdHost{Host: clients.Host, Library: clients.Library, Group: clients.Group,
+			IsSourceUnknown: !f.capabilities.ServesClients}
 		host := cmp.Or(hosts[key], key)
 		host.SourceCount, host.GatewayCount = max(host.SourceCount, sourceCount), max(host.GatewayCount, gatewayCount)
 		if host != key {

@@ -167,9 +167,14 @@ func (f *observedSite) checkGroup(group string) *refusal {
 		group, formatList(f.site.ListGroups()))
 }
 
-// checkClientCounts passes if a quorum of cluster reports its clients, or it is lost to the primary too.
+// isLost reports whether cluster has no quorum of statuses, and the other cluster does not reach it either.
+func (f *observedSite) isLost(cluster *observedCluster) bool {
+	return !cluster.hasQuorum() && (f.isStandalone() || f.getOtherCluster(cluster).getContactAge() > StallTimeout)
+}
+
+// checkClientCounts passes if a quorum of cluster reports its clients, or it is lost.
 func (f *observedSite) checkClientCounts(cluster *observedCluster) *refusal {
-	if cluster.hasQuorum() || f.isStandalone() || f.primary.getContactAge() > StallTimeout {
+	if cluster.hasQuorum() || f.isLost(cluster) {
 		return nil
 	}
 	return refuseTemporarily(commandStatus,

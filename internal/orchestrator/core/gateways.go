@@ -62,7 +62,7 @@ func (f *observedSite) findGatewayProblem(name string, status *replication.Statu
 	return ""
 }
 
-// checkGateways fails if a dedicated gateway serves no client.
+// checkGateways fails if a dedicated gateway serves no client, or keeps a healthy standby from sync mode.
 func (f *observedSite) checkGateways() *refusal {
 	var problems []string
 	for _, gateway := range f.describeGateways() {
@@ -71,6 +71,11 @@ func (f *observedSite) checkGateways() *refusal {
 		}
 	}
 	if len(problems) == 0 {
+		if problem := f.standby.latest.Adapter.GatewayProblem; problem != "" && f.hasCurrentCopy() &&
+			f.standby.isHealthy() {
+			return refuseTemporarily("restore the gateway's connection, or stop it",
+				"%s, which prevents a promote, a reattach and a rollback", problem)
+		}
 		return nil
 	}
 	return refuseTemporarily("check their logs and /readyz, or remove them from the plan",

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,12 +33,14 @@ type sample struct {
 	time time.Time
 	counters
 	clientCounts map[string]int64
+	// uncountedServerCount is the number of nodes and gateways whose clients clientCounts may lack.
+	uncountedServerCount int
 }
 
 // rateTracker turns the nodes' counters, which restart with their processes, into site-wide rates.
 type rateTracker struct {
-	// nodes holds the latest counters by node address.
-	nodes   map[string]counters
+	// nodes holds the latest counters by node address. It is empty if the latest sample had none.
+	nodes   map[string]sample
 	samples []sample
 }
 
@@ -52,37 +55,52 @@ func (r *rateTracker) addSample(now time.Time, observed *observedSite) {
 	if now.Sub(latest.time) < sampleInterval {
 		return
 	}
-	nodes := map[string]counters{}
+	nodes := map[string]sample{}
 	for _, cluster := range []*observedCluster{observed.source, observed.target} {
 		for _, view := range cluster.views {
 			if !cluster.isRecent(view) {
 				continue
 			}
-			current := counters{view.Status.FailedRequestCount, view.Status.ExpiredLeaseCount}
-			nodes[view.Address] = current
-			previous, found := r.nodes[view.Address]
-			if !found {
-				continue
+			nodes[view.Address] = sample{
+				time: now, counters: counters{view.Status.FailedRequestCount, view.Status.ExpiredLeaseCount},
 			}
-			latest.errorCount += max(0, current.errorCount-previous.errorCount)
+			increase := r.getIncrease(view.Address, nodes[view.Address])
+			latest.errorCount += increase.errorCount
 			// Every node applies each expiry.
 			if view.Status == cmp.Or(observed.primary.leader, observed.primary.latest) {
-				latest.expiryCount += max(0, current.expiryCount-previous.expiryCount)
+				latest.expiryCount += increase.expiryCount
 			}
 		}
 	}
 	if !observed.capabilities.ServesClients {
 		for _, view := range observed.listRecentGateways() {
-			current := counters{errorCount: view.Status.FailedRequestCount}
-			if previous, found := r.nodes[view.Address]; found {
-				latest.errorCount += max(0, current.errorCount-previous.errorCount)
-			}
-			nodes[view.Address] = current
+			nodes[view.Address] = sample{time: now, counters: counters{errorCount: view.Status.FailedRequestCount}}
+			latest.errorCount += r.getIncrease(view.Address, nodes[view.Address]).errorCount
 		}
 	}
 	latest.time, latest.clientCounts = now, observed.countGroupClients()
-	r.nodes = nodes
+	latest.uncountedServerCount = observed.countUncountedServers()
+	if len(nodes) == 0 || len(r.nodes) == 0 {
+		r.nodes = nodes
+	}
+	maps.Copy(r.nodes, nodes)
 	r.samples = append(r.samples[max(0, len(r.samples)+1-maxSampleCount):], latest)
+}
+
+// getIncrease returns by how much the counters of the node at address have risen. After a gap in its statuses that is
+// longer than the period of the current rates, only that period's share of the errors counts. The expiries of a gap
+// have been counted on another node.
+func (r *rateTracker) getIncrease(address string, current sample) (increase counters) {
+	previous, found := r.nodes[address]
+	if !found {
+		return increase
+	}
+	share := min(1, float64(recentSampleCount*sampleInterval)/float64(current.time.Sub(previous.time)))
+	increase.errorCount = int64(share * float64(max(0, current.errorCount-previous.errorCount)))
+	if previous.time.Equal(r.samples[len(r.samples)-1].time) {
+		increase.expiryCount = max(0, current.expiryCount-previous.expiryCount)
+	}
+	return increase
 }
 
 // computeRates returns the mean rates over the latest sampleCount intervals.
@@ -120,7 +138,7 @@ func (t *tick) recordBaseline() bool {
 		return false
 	}
 	operation, baseline := t.next.Operation, t.rates.getBaseline()
-	baseline.ClientCount = t.rates.countSteadyClients(operation.Tasks[operation.TaskIndex].Group)
+	baseline.ClientCount = t.countSteadyClients(operation.Tasks[operation.TaskIndex].Group)
 	operation.Baseline = &baseline
 	return true
 }

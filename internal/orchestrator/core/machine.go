@@ -92,6 +92,8 @@ type Machine struct {
 	topologySenders [2]sender
 	// sharedStallAt is when the disks of both clusters were last seen stalled.
 	sharedStallAt time.Time
+	// transientStallAt is when the gateways last reported a stall that needs no recovery.
+	transientStallAt time.Time
 	// generation is that of the reconciliation in progress.
 	generation replication.Generation
 	// observed is the latest watermark, which the log may still lack.
@@ -219,7 +221,7 @@ func (m *Machine) beginTick(input Input) *tick {
 			m.verification.receiveResult(result)
 		}
 	}
-	m.rates.addSample(t.now, t.observedSite)
+	t.detectTransientStall()
 	sourceElecting, targetElecting := t.isElecting(t.source), t.isElecting(t.target)
 	t.electing = sourceElecting || targetElecting
 	t.source.isRewound, t.target.isRewound = t.detectRewind(t.source), t.detectRewind(t.target)
@@ -227,6 +229,7 @@ func (m *Machine) beginTick(input Input) *tick {
 		t.source.uncountedNodes, t.target.uncountedNodes = t.detectUncountedNodes(t.source),
 			t.detectUncountedNodes(t.target)
 	}
+	m.rates.addSample(t.now, t.observedSite)
 	return t
 }
 

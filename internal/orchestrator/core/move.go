@@ -76,7 +76,7 @@ func (t *tick) runMove(group string, destination *observedCluster) {
 		return
 	}
 
-	if t.task.clientCount == 0 {
+	if t.task.clientCount == 0 && origin.hasQuorum() {
 		t.task.clientCount = remaining + destination.sumClients(group).ActiveCount
 		if isForward {
 			t.task.clientCount += countEtcdConnections(origin.recent, group)
@@ -200,8 +200,11 @@ func (t *tick) advanceRoute(group string, origin, destination *observedCluster) 
 	switch {
 	case route.Home == destination.Name:
 		update.Fence = true // This cancels the move in the other direction.
-	case origin == t.target && !origin.hasQuorum():
+	case origin == t.target && t.isLost(origin):
 		update.Fence = true // Its clients are falling back by themselves.
+	case t.isWithin(t.getTaskTimer(timerUnknownClientCount), t.task.clientCount == 0 && !origin.hasQuorum(),
+		*t.settings.Pace.FenceTimeout):
+		return // The pace needs a count. A rollback must complete without one.
 	case route.Admitted < replication.FullAdmission:
 		update.Admitted, interval = t.computeAdmission(route, origin), admissionInterval
 		if update.Admitted <= route.Admitted && route.MovingTo != "" {
@@ -218,7 +221,7 @@ func (t *tick) advanceRoute(group string, origin, destination *observedCluster) 
 
 // hasDrained reports whether no node of origin has, or would still accept, an active client of the group.
 func hasDrained(origin *observedCluster, route replication.Route) bool {
-	return !slices.ContainsFunc(origin.recent, func(status *replication.Status) bool {
+	return origin.hasQuorum() && !slices.ContainsFunc(origin.recent, func(status *replication.Status) bool {
 		return findClients(status, route.Group).ActiveCount > 0 ||
 			status.Serving && status.Control.Routes.Get(route.Group) != route
 	})

@@ -83,6 +83,30 @@ func (f *observedSite) isTargetOverloaded() bool {
 		f.target.hasAnsweredWithin(maxAge) && max(f.source.getRelayIdleTime(), f.target.getRelayIdleTime()) <= maxAge
 }
 
+// isRollingBack reports whether the operator has asked for the source to become the primary.
+func (f *observedSite) isRollingBack() bool {
+	operation := f.record.Operation
+	return operation != nil &&
+		operation.Step.getPriority() >= Step{Action: ActionRollback, Group: plan.AllGroups}.getPriority()
+}
+
+// getReportedContactAge is cluster.getContactAge as evidence for a recovery. The orchestrator's own contact with etcd
+// counts only for a rollback that the operator has asked for.
+func (f *observedSite) getReportedContactAge(cluster *observedCluster) time.Duration {
+	if cluster.latest.Adapter.LacksGatewayReports && !f.isRollingBack() {
+		return 0
+	}
+	return cluster.getContactAge()
+}
+
+// detectTransientStall notes a stall that etcd is expected to end by itself; see journal/evidence-of-loss.md.
+func (t *tick) detectTransientStall() {
+	stall := max(t.source.latest.Adapter.TransientStall, t.target.latest.Adapter.TransientStall)
+	if stall > 0 && stall < overloadStallTimeout {
+		t.transientStallAt = t.now
+	}
+}
+
 // isOverdue reports whether stall, the time without progress, calls for recovery.
 func (t *tick) isOverdue(kind timerKind, stall time.Duration) bool {
 	stall = t.discountStall(stall)
@@ -104,7 +128,7 @@ func (t *tick) measureWriteStall(cluster *observedCluster) time.Duration {
 	waited := cluster.getWriteLatency()
 	if waited >= diskStallAge {
 		retried := t.measureDuration(timerKey{kind: timerWaitingWrites, subject: string(cluster.Name)})
-		waited = max(waited, min(retried, t.getOtherCluster(cluster).getContactAge()))
+		waited = max(waited, min(retried, t.getReportedContactAge(t.getOtherCluster(cluster))))
 	}
 	if stall := t.discountStall(min(unchanged, max(waited, cluster.getLogWriteAge()))); stall >= extendedStallTimeout {
 		return stall
@@ -144,7 +168,7 @@ func (t *tick) recoverPromote() {
 		}
 		return
 	}
-	stall := max(t.source.getContactAge(), t.measureWriteStall(t.source))
+	stall := max(t.getReportedContactAge(t.source), t.measureWriteStall(t.source))
 	if t.target.hasQuorum() {
 		stall = max(stall, t.measureDuration(timerKey{kind: timerSealedPromote, value: uint64(epoch)}))
 	}
@@ -175,7 +199,7 @@ func (t *tick) recoverSyncMode() {
 	epoch := t.configuration.Epoch
 	canForce := t.canForceRollback(epoch)
 	if !t.target.isHealthy() {
-		if age := t.source.getContactAge(); canForce && t.isOverdue(timerOverdueTarget, age) {
+		if age := t.getReportedContactAge(t.source); canForce && t.isOverdue(timerOverdueTarget, age) {
 			t.forceRollback(epoch,
 				fmt.Sprintf("cluster %s has not answered %s for %s", t.target.Name, t.source.Name, roundDuration(age)))
 		}
@@ -190,7 +214,7 @@ func (t *tick) recoverSyncMode() {
 		return
 	}
 
-	stall := max(t.target.getContactAge(), t.target.getLag())
+	stall := max(t.getReportedContactAge(t.target), t.target.getLag())
 	if writeStall := t.measureWriteStall(t.target); writeStall > stall && stall < StallTimeout && canForce &&
 		(!t.isTargetOverloaded() || writeStall >= overloadStallTimeout) {
 		t.forceRollback(epoch,
@@ -205,14 +229,12 @@ func (t *tick) recoverSyncMode() {
 		return
 	}
 	reason := fmt.Sprintf("cluster %s has confirmed nothing for %s", t.source.Name, roundDuration(stall))
-	operation := t.record.Operation
-	isRollingBack := operation != nil &&
-		operation.Step.getPriority() >= Step{Action: ActionRollback, Group: plan.AllGroups}.getPriority()
 	// While the link works, the source is slow and not cut off. It forwards its clients' requests, and could not take
 	// over the others.
 	isSourceSlow := max(t.source.getContactAge(), t.target.getContactAge()) < stall/2
 	// A takeover would block all clients until its obstacle has passed, and the target can serve them alone.
-	if canForce && !isSourceSlow && (isRollingBack && t.source.latest.Adapter.Obstacle == "" || t.isSourceNeeded()) {
+	if canForce && !isSourceSlow &&
+		(t.isRollingBack() && t.source.latest.Adapter.Obstacle == "" || t.isSourceNeeded()) {
 		t.forceRollback(epoch, reason+", and is healthy and still needed")
 		return
 	}
@@ -226,7 +248,7 @@ func (t *tick) isSourceCutOff() bool {
 		t.isOverdue(timerOverdueRelays, idleTime) {
 		return true
 	}
-	age := t.discountBulkWrite(t.source.getContactAge())
+	age := t.discountBulkWrite(t.getReportedContactAge(t.source))
 	return age >= overloadStallTimeout && t.isOverdue(timerOverdueContact, age)
 }
 

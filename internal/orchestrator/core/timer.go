@@ -44,6 +44,7 @@ const (
 	timerNodeDowntime
 	timerPreparation
 	timerBrokenLink
+	timerUnknownClientCount
 )
 
 // timerKey identifies a timer. A change of value restarts it.

@@ -1,0 +1,69 @@
+package etcd
+
+import (
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+)
+
+// bulkKeyCount is the number of keys from which the mirror may need over 0.1 s for one revision.
+const bulkKeyCount = 10_000
+
+// ConfirmationWaits says for how long a gateway has waited for the standby. Each is 0 if nothing waits.
+type ConfirmationWaits struct {
+	// Oldest is the age of the oldest result that the standby has not confirmed.
+	Oldest time.Duration
+	// BulkWrite is the same among the revisions of at least bulkKeyCount keys.
+	BulkWrite time.Duration
+}
+
+// awaitedRevision is one that the primary of epoch has returned at start. It outlasts a call that gives up.
+type awaitedRevision struct {
+	epoch    protocol.Epoch
+	revision int64
+	start    time.Duration
+}
+
+// GetWaits returns what the gateway has measured in its current epoch.
+func (g *Gateway) GetWaits() ConfirmationWaits {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	getAge := func(awaited awaitedRevision) time.Duration {
+		if !g.isAwaited(awaited) {
+			return 0
+		}
+		return g.Clock.GetTime() - awaited.start
+	}
+	return ConfirmationWaits{Oldest: getAge(g.oldestWait), BulkWrite: getAge(g.bulkWait)}
+}
+
+// isAwaited needs g.mutex.
+func (g *Gateway) isAwaited(awaited awaitedRevision) bool {
+	return awaited.epoch.IsSync() && g.epoch.IsSync() && awaited.epoch.Link == g.epoch.Link &&
+		awaited.revision > g.GetVisibleRevision()
+}
+
+// recordWait stores awaited in oldest, which g.mutex guards, unless that holds an earlier wait.
+func (g *Gateway) recordWait(oldest *awaitedRevision, awaited awaitedRevision) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isAwaited(awaited) && (!g.isAwaited(*oldest) || awaited.start < oldest.start) {
+		*oldest = awaited
+	}
+}
+
+// recordWriteSize notes that revision has changed keyCount keys.
+func (g *Gateway) recordWriteSize(epoch protocol.Epoch, revision, keyCount int64) {
+	if keyCount >= bulkKeyCount {
+		g.recordWait(&g.bulkWait, awaitedRevision{epoch, revision, g.Clock.GetTime()})
+	}
+}
+
+func countDeletedKeys(response *pb.TxnResponse) (count int64) {
+	for _, operation := range response.GetResponses() {
+		count += operation.GetResponseDeleteRange().GetDeleted() + countDeletedKeys(operation.GetResponseTxn())
+	}
+	return count
+}
