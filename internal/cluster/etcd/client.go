@@ -81,7 +81,7 @@ func NewClient(addresses []string, transportCredentials credentials.TransportCre
 	client := &Client{memberSet: members, credentials: transportCredentials, dialMember: dialMember}
 	client.stateReads = NewBatcher(1, func([]struct{}) (*pb.TxnResponse, error) {
 		return client.sendTxn(context.Background(), protocol.NewStateRequest(0))
-	})
+	}).addSpareWorkers()
 	return client, nil
 }
 

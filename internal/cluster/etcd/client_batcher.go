@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// spareWorkerDelay is for how long a batch waits for a regular worker before it takes a spare one.
-const spareWorkerDelay = 50 * time.Millisecond
+const (
+	// spareWorkerDelay is for how long a batch waits for a regular worker before it takes a spare one.
+	spareWorkerDelay = 50 * time.Millisecond
+	// spareWorkerCount suffices for executions of up to callTimeout.
+	spareWorkerCount = int(callTimeout / spareWorkerDelay)
+)
 
 // Batcher merges concurrent calls into executions. A call's execution starts after the call does.
 type Batcher[Item, Result any] struct {
@@ -17,8 +21,7 @@ type Batcher[Item, Result any] struct {
 	// next has not started, and is nil if no call waits for one.
 	next            *batch[Item, Result]
 	freeWorkerCount int
-	// freeSpareCount counts further workers. While executions are slow, they keep a call from waiting for two of them.
-	freeSpareCount int
+	freeSpareCount  int
 }
 
 type batch[Item, Result any] struct {
@@ -32,6 +35,12 @@ type batch[Item, Result any] struct {
 // NewBatcher returns a Batcher with at most workerCount concurrent calls of execute, which must have a timeout.
 func NewBatcher[Item, Result any](workerCount int, execute func([]Item) (Result, error)) *Batcher[Item, Result] {
 	return &Batcher[Item, Result]{execute: execute, freeWorkerCount: workerCount}
+}
+
+// addSpareWorkers keeps a call from waiting for two slow executions. It precedes the first Submit, and returns b.
+func (b *Batcher[Item, Result]) addSpareWorkers() *Batcher[Item, Result] {
+	b.freeSpareCount = spareWorkerCount
+	return b
 }
 
 // Submit returns the shared result of the execution that had items, and the index of the first of them in its input.

@@ -16,6 +16,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/peer"
 
+	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -29,7 +31,7 @@ type leaseMember struct {
 	pb.UnimplementedLeaseServer
 	net.Listener
 	revoked                       chan struct{}
-	heldCount                     atomic.Int64
+	heldCount, txnCount           atomic.Int64
 	connections, peerAddressByUse sync.Map
 }
 
@@ -81,6 +83,14 @@ func (m *leaseMember) getConnection(t *testing.T, use string) net.Conn {
 func (m *leaseMember) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	m.recordUse(ctx, "read")
 	return m.scriptedMember.Range(ctx, request)
+}
+
+// Txn answers the first transaction only after a second has arrived.
+func (m *leaseMember) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	m.txnCount.Add(1)
+	for m.txnCount.Load() < 2 && wakeup.Sleep(ctx, time.Millisecond) {
+	}
+	return m.scriptedMember.Txn(ctx, request)
 }
 
 func (m *leaseMember) Watch(stream pb.Watch_WatchServer) error {
@@ -214,7 +224,7 @@ func TestOverdueLeasesDelayOnlyTheirOwnRequests(t *testing.T) {
 	var group sync.WaitGroup
 	defer group.Wait()
 	var hasRevoked atomic.Bool
-	const workerCount = renewalWorkerCount + spareRenewalWorkerCount
+	const workerCount = renewalWorkerCount + spareWorkerCount
 	for index := range int64(2 * workerCount) {
 		group.Go(func() {
 			ttls, err := renewer.Renew(ctx, []int64{-1 - index, 1000 + index})
@@ -223,7 +233,7 @@ func TestOverdueLeasesDelayOnlyTheirOwnRequests(t *testing.T) {
 					ttls, err, scriptedTTL)
 			}
 		})
-		if index < workerCount {
+		if index < int64(workerCount) {
 			testsupport.WaitUntil(t, time.Minute, "the member holds the renewal", func() bool {
 				return member.heldCount.Load() > index
 			})
@@ -260,4 +270,20 @@ func TestRenewalWaitsForOnlyOneSlowBatch(t *testing.T) {
 			time.Sleep(10 * time.Millisecond)
 		}
 	})
+}
+
+func TestSlowStateReadDoesNotHoldBackTheNext(t *testing.T) {
+	member, client := startLeaseMember(t)
+	readState := func() error {
+		for {
+			if _, err := client.Txn(t.Context(), protocol.NewStateRequest(0)); !errors.Is(err, ErrNotSent) {
+				return err
+			}
+		}
+	}
+	var group errgroup.Group
+	group.Go(readState)
+	testsupport.WaitUntil(t, time.Minute, "the first read has arrived", func() bool { return member.txnCount.Load() > 0 })
+	group.Go(readState)
+	testsupport.RequireNoError(t, group.Wait())
 }

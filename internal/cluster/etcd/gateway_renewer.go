@@ -17,9 +17,8 @@ import (
 )
 
 const (
-	// renewalWorkerCount and spareRenewalWorkerCount bound the concurrent batches of each of a Renewer's two queues.
-	renewalWorkerCount      = 8
-	spareRenewalWorkerCount = 24
+	// renewalWorkerCount bounds the concurrent batches of each of a Renewer's two queues, unless they are slow.
+	renewalWorkerCount = 8
 	// renewalBatchTimeout ends a batch whose requests have all timed out.
 	renewalBatchTimeout = time.Minute
 	// maxRequestInspectionCount bounds the concurrent inspections of one request, so that requests take turns.
@@ -72,12 +71,8 @@ func newRenewer(ctx context.Context, renew func(context.Context, []int64) ([]int
 		inspectionSlots: semaphore.NewWeighted(maxConcurrentLeaseCallCount),
 		pollSlots:       semaphore.NewWeighted(maxOverduePollCount)}
 	renewBatch := func(leaseIDs []int64) ([]int64, error) { return r.renewBatch(ctx, renew, leaseIDs) }
-	newQueue := func() *Batcher[int64, []int64] {
-		queue := NewBatcher(renewalWorkerCount, renewBatch)
-		queue.freeSpareCount = spareRenewalWorkerCount
-		return queue
-	}
-	r.checkedBatches, r.uncheckedBatches = newQueue(), newQueue()
+	r.checkedBatches = NewBatcher(renewalWorkerCount, renewBatch).addSpareWorkers()
+	r.uncheckedBatches = NewBatcher(renewalWorkerCount, renewBatch).addSpareWorkers()
 	return r
 }
 
