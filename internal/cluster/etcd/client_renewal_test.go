@@ -88,7 +88,10 @@ func (m *leaseMember) Range(ctx context.Context, request *pb.RangeRequest) (*pb.
 // Txn answers the first transaction only after a second has arrived.
 func (m *leaseMember) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	m.txnCount.Add(1)
-	for m.txnCount.Load() < 2 && wakeup.Sleep(ctx, time.Millisecond) {
+	for m.txnCount.Load() < 2 {
+		if !wakeup.Sleep(ctx, time.Millisecond) {
+			return nil, ctx.Err()
+		}
 	}
 	return m.scriptedMember.Txn(ctx, request)
 }
@@ -283,7 +286,7 @@ func TestSlowStateReadDoesNotHoldBackTheNext(t *testing.T) {
 	}
 	var group errgroup.Group
 	group.Go(readState)
-	testsupport.WaitUntil(t, time.Minute, "the first read has arrived", func() bool { return member.txnCount.Load() > 0 })
+	testsupport.WaitUntil(t, time.Minute, "a read has arrived", func() bool { return member.txnCount.Load() > 0 })
 	group.Go(readState)
 	testsupport.RequireNoError(t, group.Wait())
 }
