@@ -122,12 +122,12 @@ func (a *Adapter) pollCounts(ctx context.Context, side protocol.Side) {
 	}
 }
 
-func (s Site) countContents(ctx context.Context, side protocol.Side) (contentCounts, error) {
-	leaseIDs, err := s.Clusters[side].ListLeaseIDs(ctx)
+func (c *Connections) countContents(ctx context.Context, side protocol.Side) (contentCounts, error) {
+	leaseIDs, err := c.Clusters[side].ListLeaseIDs(ctx)
 	if err != nil {
 		return contentCounts{}, err
 	}
-	keyCount, err := newKeyCounter(ctx, s.Clusters[side])([]byte{0}, []byte(protocol.ReservedStart), 0)
+	keyCount, err := c.Clients[side].countClientKeys(ctx)
 	return contentCounts{keyCount, int64(len(leaseIDs))}, err
 }
 

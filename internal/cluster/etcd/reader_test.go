@@ -30,7 +30,8 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// historyMember is an etcd member each of whose revisions from 2 on has two events. The member with id 1 leads.
+// historyMember is an etcd member each of whose revisions from 2 on has two events. The member with id 1 leads. It
+// answers a count of a range with its id.
 type historyMember struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedMaintenanceServer
@@ -104,7 +105,11 @@ func (m *historyMember) getHeader() *pb.ResponseHeader {
 
 func (m *historyMember) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	blockUntil(ctx, func() bool { return request.Serializable || !m.isStalled.Load() })
-	return &pb.RangeResponse{Header: m.getHeader()}, ctx.Err()
+	response := &pb.RangeResponse{Header: m.getHeader()}
+	if len(request.RangeEnd) > 0 {
+		response.Count = int64(m.id)
+	}
+	return response, ctx.Err()
 }
 
 func (m *historyMember) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
@@ -318,4 +323,20 @@ func TestResponseOverTheMessageLimitIsReadInFragments(t *testing.T) {
 	reader := connectHistoryMembers(t, members).OpenReader(t.Context(), 1)
 	defer reader.Close()
 	testsupport.RequireNoError(t, readThrough(t, reader, 1, head))
+}
+
+func TestKeysAreCountedOnAFollower(t *testing.T) {
+	client := connectHistoryMembers(t, newHistoryMembers(2, 2))
+	testsupport.WaitUntil(t, time.Minute, "the follower has counted the keys", func() bool {
+		count, err := client.countClientKeys(t.Context())
+		return err == nil && count == 2
+	})
+}
+
+func TestOldWatchOfOneKeyNeedsOneScanOnEtcd34(t *testing.T) {
+	reader := (&scriptedMember{version: "3.4.23"}).connect(t).OpenRangeWatch(t.Context(), kv.SingleKey("a"), 1, false)
+	defer reader.Close()
+	_, err := reader.Read(t.Context(), time.Minute)
+	testsupport.ExpectFailure(t, "etcd-backlog", errors.Is(err, errNoProgress),
+		"the watch of one key returned %v, so a gateway loads all keys in many scans", err)
 }
