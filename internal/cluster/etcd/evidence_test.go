@@ -17,17 +17,36 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
+type memberServer interface {
+	pb.KVServer
+	pb.MaintenanceServer
+}
+
+// serveMember also answers health checks.
+func serveMember(t *testing.T, served memberServer) (address string, _ *grpc.Server) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testsupport.RequireNoError(t, err)
+	server := grpc.NewServer()
+	pb.RegisterKVServer(server, served)
+	pb.RegisterMaintenanceServer(server, served)
+	healthpb.RegisterHealthServer(server, health.NewServer())
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return listener.Addr().String(), server
+}
+
+// unavailableMember answers no read.
+type unavailableMember struct {
+	pb.UnimplementedKVServer
+	pb.UnimplementedMaintenanceServer
+}
+
 func TestLivenessNeedsMostMembers(t *testing.T) {
 	var addresses []string
 	var servers []*grpc.Server
-	for range 3 { // They answer no read.
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		testsupport.RequireNoError(t, err)
-		server := grpc.NewServer()
-		healthpb.RegisterHealthServer(server, health.NewServer())
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
-		addresses, servers = append(addresses, listener.Addr().String()), append(servers, server)
+	for range 3 {
+		address, server := serveMember(t, unavailableMember{})
+		addresses, servers = append(addresses, address), append(servers, server)
 	}
 	client, err := NewClient(addresses, insecure.NewCredentials())
 	testsupport.RequireNoError(t, err)
@@ -119,15 +138,8 @@ func (m *applyingMember) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.T
 func TestLongApplyKeepsItsCall(t *testing.T) {
 	t.Parallel()
 	applying := &applyingMember{scriptedMember: scriptedMember{version: "3.7.4"}, blockedReads: make(chan struct{}, 8)}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	testsupport.RequireNoError(t, err)
-	server := grpc.NewServer()
-	pb.RegisterKVServer(server, applying)
-	pb.RegisterMaintenanceServer(server, applying)
-	healthpb.RegisterHealthServer(server, health.NewServer())
-	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
-	client, err := NewClient([]string{listener.Addr().String()}, insecure.NewCredentials())
+	address, _ := serveMember(t, applying)
+	client, err := NewClient([]string{address}, insecure.NewCredentials())
 	testsupport.RequireNoError(t, err)
 	t.Cleanup(client.Close)
 	testsupport.WaitUntil(t, time.Minute, "a probe succeeds", func() bool { return client.GetStatus() != nil })
