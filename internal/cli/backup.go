@@ -20,8 +20,10 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -128,8 +130,8 @@ meanwhile in memory. It ends a backup that is not read for 15 s.
 		clients, stop := startClients(command.Context(), dial, site.Source, site.Target)
 		defer stop()
 		summary, err := backup.Save(arguments[0], func(output io.Writer) error {
-			keyspace, err := chooseKeyspace(site, clients[0].GetView(), clients[1].GetView(), func() kv.KeyspaceID {
-				return readRecordedKeyspace(command.Context(), migration, site, dial)
+			keyspace, err := chooseKeyspace(site, clients[0].GetView(), clients[1].GetView(), func() core.Record {
+				return readRecord(command.Context(), migration, site, dial)
 			})
 			if err != nil {
 				return err
@@ -145,24 +147,19 @@ meanwhile in memory. It ends a backup that is not read for 15 s.
 	return command
 }
 
-// readRecordedKeyspace returns the orchestrator's id of the keyspace of site, or 0 if that is unknown. migration may be
-// nil.
-func readRecordedKeyspace(
-	ctx context.Context, migration *plan.Plan, site plan.Site, dial network.DialFunc,
-) kv.KeyspaceID {
+// readRecord returns the orchestrator's record of site, or the zero value if that is unknown. migration may be nil.
+func readRecord(ctx context.Context, migration *plan.Plan, site plan.Site, dial network.DialFunc) core.Record {
 	if migration != nil {
 		if running := readOrchestration(ctx, migration, site, dial); running != nil {
-			return cmp.Or(running.Keyspace, running.EarlierKeyspace)
+			return running.Record
 		}
 	}
-	return 0
+	return core.Record{}
 }
 
-// chooseKeyspace returns the keyspace to back up. Without a pin that is the source's, unless another one answers too.
-// A target's keyspace counts only with evidence that it is the site's.
-func chooseKeyspace(
-	site plan.Site, source, target cluster.View, readRecorded func() kv.KeyspaceID,
-) (kv.KeyspaceID, error) {
+// chooseKeyspace returns the keyspace to back up. Without a pin that is the source's, unless another one answers too,
+// or the orchestrator has begun a migration. A target's keyspace counts only with evidence that it is the site's.
+func chooseKeyspace(site plan.Site, source, target cluster.View, readRecord func() core.Record) (kv.KeyspaceID, error) {
 	var found []kv.KeyspaceID
 	hasSourceCopy, isLinked := false, !site.HasSource()
 	for index, node := range slices.Concat(source.Nodes, target.Nodes) {
@@ -178,13 +175,17 @@ func chooseKeyspace(
 	if site.Keyspace != 0 || len(found) == 0 {
 		return site.Keyspace, nil
 	}
-	if len(found) == 1 && hasSourceCopy {
+	record := readRecord()
+	decided := record.Transition.To
+	// Outside a migration the source defines the keyspace, so an import may have replaced the recorded one.
+	isSourceAlone := decided.Mode == replication.ModeStandalone && decided.Primary != site.Target.Name
+	if len(found) == 1 && hasSourceCopy && isSourceAlone {
 		return found[0], nil
 	}
-	if recorded := readRecorded(); recorded != 0 {
+	if recorded := cmp.Or(record.Keyspace, record.EarlierKeyspace); recorded != 0 {
 		return recorded, nil
 	}
-	if len(found) == 1 && isLinked {
+	if len(found) == 1 && (hasSourceCopy || isLinked) {
 		return found[0], nil
 	}
 	return 0, fmt.Errorf("the nodes hold the keyspaces %d, and nothing shows which is the site's; set the site's "+

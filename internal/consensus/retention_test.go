@@ -211,7 +211,8 @@ func TestTrimInTheStepOfAnOfferKeepsTheOfferedLog(t *testing.T) {
 	l.tick(time.Now())
 	l.flush()
 	firstIndex, _ := n.storage.FirstIndex()
-	if resumeIndex := l.retention.resumeIndexes[lagging-1]; resumeIndex != offeredIndex || firstIndex != offeredIndex+1 {
+	resumeIndex := l.retention.resumeIndexes[lagging-1]
+	if resumeIndex != offeredIndex || firstIndex != offeredIndex+1 {
 		t.Errorf("the offer names index %d and the log starts at %d, expected %d and %d", resumeIndex, firstIndex,
 			offeredIndex, offeredIndex+1)
 	}

@@ -119,8 +119,8 @@ type Control struct {
 	// LockDelayEnd, unless 0, is the reading of the lease clock until which no key may be put with a
 	// lease. A history has been lost, and the holder of a lock in it may not have noticed yet.
 	LockDelayEnd LeaseTime `field:"48" json:"lock_delay_end_ns,omitempty"`
-	// LockDelayTTL, unless 0, is the longest TTL that the lock delay covers with which this epoch began. It is set from
-	// feature version 5 on.
+	// LockDelayTTL, unless 0, is the longest TTL that the latest lock delay has covered. It is set from feature version
+	// 5 on.
 	LockDelayTTL time.Duration `field:"46" json:"lock_delay_ttl_ns,omitempty"`
 	// Restore describes the latest restore or import, or is zero.
 	Restore RestoreRecord `field:"35" json:"restore,omitzero"`

@@ -120,7 +120,7 @@ func (m *Machine) breakLink() {
 
 // enterEpoch applies the epoch change at position, on either cluster.
 func (m *Machine) enterEpoch(next replication.Configuration, position replication.Position) {
-	m.control.Configuration, m.control.LockDelayTTL = next, 0
+	m.control.Configuration = next
 	if next.Mode == replication.ModeStandalone {
 		m.closeLink(replication.LinkNone)
 		m.control.Routes = m.control.Routes.Collapse(next.Primary, next.Epoch)

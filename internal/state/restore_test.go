@@ -63,5 +63,5 @@ func TestViewHasTheLongestTTLOfTheLeasesAndOfTheLockDelay(t *testing.T) {
 	s.takeOver(s.source, time.Minute)
 	requireEqual(t, "LockDelayTTL", s.source.getView().Control.LockDelayTTL, time.Minute)
 	s.takeOver(s.source, 0)
-	requireEqual(t, "LockDelayTTL of the next epoch", s.source.getView().Control.LockDelayTTL, 0)
+	requireEqual(t, "LockDelayTTL of the next epoch", s.source.getView().Control.LockDelayTTL, time.Minute)
 }

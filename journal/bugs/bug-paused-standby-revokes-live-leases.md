@@ -19,3 +19,13 @@ long enough. Only refusing the takeover would be safe, which was not built: a ta
 
 **Tests.** `TestHandoverWaitsOnlyForAMemberThatMayHaveLed` and `TestTakeoverOutlastsALeaseThatTheSourceHasRevoked` in `test/etcdmirror` (`external`),
 `TestRollbackIsNotForcedOntoASourceWithAnObstacle`, and the simulation's paused leaders with their mutations.
+
+**What a model tester found in this fix.**
+
+| Find | Result |
+|---|---|
+| A source with `--listen-client-http-urls` has no `/metrics` at its client address. It could be promoted, and never rolled back. | The inspection refuses a member of either cluster that does not show its proposals: `TestMemberWithoutProposalMetricsIsRefused`. |
+| If the machine of the source's leader is lost during the drain of a rollback, revocations wait until that member is removed. | Open. It needs the cancellation of a decided rollback. |
+| The revert of a misplaced delete gives the key a new create revision, which reorders a lock's queue. | Open. Keeping the delete would apply half of a transaction. |
+
+**The next attempt** at the compacted revocation should store, in a reserved key, the revision through which a takeover has scanned before its own compaction. Any other compacted revision could then refuse the takeover.

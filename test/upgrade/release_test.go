@@ -202,7 +202,8 @@ func TestReleasedBackupIsRestoredWhole(t *testing.T) {
 	restored := node{codec.V2, "target", t.TempDir(), host, 7020}
 	restored.start(t)
 	restored.waitForStatus(t, "is empty", func(*replication.Status) bool { return true })
-	runCommand(t, "import", filepath.Join(fixture, "backup.db"), "--endpoints", restored.getAddress(), "--protocol", "v2")
+	runCommand(t, "import", filepath.Join(fixture, "backup.db"), "--endpoints", restored.getAddress(),
+		"--protocol", "v2")
 	connection := restored.openSession(t)
 	defer connection.Close()
 	response, err := connection.Do(t.Context(), expected.Request)

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,22 +39,25 @@ func isAdvertised(urls []string, address string) bool {
 
 // CountProposals implements Cluster. A proposal counts as pending only once its member has a leader, and the read shows
 // that it has one.
-func (c *Client) CountProposals(ctx context.Context, address string) (counts protocol.ProposalCounts, _ error) {
+func (c *Client) CountProposals(ctx context.Context, address string) (protocol.ProposalCounts, error) {
 	ctx, cancel := context.WithTimeout(ctx, idleTimeout)
 	defer cancel()
 	index := slices.IndexFunc(c.members, func(candidate *member) bool { return candidate.address == address })
 	_, readErr := c.members[index].readHeader(ctx)
-	counts = protocol.ProposalCounts{Pending: -1, Failed: -1}
 	// Only the HTTP client's error tells a refused connection from other failures.
-	err := c.httpClient.readMetrics(ctx, address, map[string]*int64{
+	counts, err := c.httpClient.readProposalCounts(ctx, address)
+	if errors.Is(err, syscall.ECONNREFUSED) {
+		return counts, ErrMemberStopped
+	}
+	return counts, cmp.Or(readErr, err)
+}
+
+func (c httpClient) readProposalCounts(ctx context.Context, address string) (protocol.ProposalCounts, error) {
+	counts := protocol.ProposalCounts{Pending: -1, Failed: -1}
+	err := c.readMetrics(ctx, address, map[string]*int64{
 		"etcd_server_proposals_pending": &counts.Pending, "etcd_server_proposals_failed_total": &counts.Failed,
 	})
-	switch {
-	case errors.Is(err, syscall.ECONNREFUSED):
-		return counts, ErrMemberStopped
-	case readErr != nil:
-		return counts, readErr
-	case err == nil && min(counts.Pending, counts.Failed) < 0:
+	if err == nil && min(counts.Pending, counts.Failed) < 0 {
 		return counts, errors.New("its /metrics do not count the proposals")
 	}
 	return counts, err

@@ -102,7 +102,7 @@ func (i *inspection) inspectCluster(ctx context.Context, side protocol.Side) {
 		return
 	}
 	i.pass("authentication", "cluster %s does not use etcd's own authentication", name)
-	if !i.checkReleases(ctx, side) {
+	if !i.checkReleases(ctx, side) || !i.checkMetrics(ctx, side) {
 		i.members[side] = nil
 		return
 	}
@@ -142,6 +142,23 @@ func (i *inspection) checkReleases(ctx context.Context, side protocol.Side) bool
 		}
 		i.warn("version", "%s: %v", inspected.address, err)
 	}
+	return true
+}
+
+// checkMetrics reports whether every member shows its proposals, without which side could never become the primary.
+func (i *inspection) checkMetrics(ctx context.Context, side protocol.Side) bool {
+	for _, inspected := range i.members[side] {
+		_, err := i.httpClients[side].readProposalCounts(ctx, inspected.address)
+		for count := 1; err != nil && count < checkAttemptCount && wakeup.Sleep(ctx, stallTimeout); count++ {
+			_, err = i.httpClients[side].readProposalCounts(ctx, inspected.address)
+		}
+		if err != nil {
+			i.fail("metrics", "restart it without --listen-client-http-urls, or let its proxy pass /metrics",
+				"a promote or rollback needs /metrics at the client address %s: %v", inspected.address, err)
+			return false
+		}
+	}
+	i.pass("metrics", "the members of cluster %s serve /metrics", i.planned[side].Name)
 	return true
 }
 

@@ -156,3 +156,19 @@ func TestSourceWithTheV2APIIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestMemberWithoutProposalMetricsIsRefused(t *testing.T) {
+	const counters = "etcd_server_proposals_pending 0\netcd_server_proposals_failed_total 0\n"
+	for page, isRefused := range map[string]bool{counters: false, "": true} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			_, _ = writer.Write([]byte(page))
+		}))
+		t.Cleanup(server.Close)
+		i := inspection{Connections: &Connections{}}
+		i.httpClients[protocol.Source] = newHTTPClient(plan.TLSFiles{}, network.DialTCP)
+		i.members[protocol.Source] = []inspectedMember{{member: &member{address: server.Listener.Addr().String()}}}
+		if i.checkMetrics(t.Context(), protocol.Source) == isRefused || (i.findings[0].Remedy != "") != isRefused {
+			t.Errorf("the page %q gave the findings %+v, expected a refusal: %t", page, i.findings, isRefused)
+		}
+	}
+}
