@@ -60,3 +60,17 @@ random restart of the orchestrator.
 
 A bulk write whose response no gateway gets (a direct write, a lease's end, or a caller that has timed out) is known
 only once the gateway's watch delivers it. If that takes over 1 s, the source is detached and later reattached.
+
+## Measurements of `stock-etcd-kills.yaml`
+
+They come from four cores of a shared, overloaded machine, and are too few to compare.
+
+| Build | Data | Load average | Longest write in a fault | Result |
+|---|---|---|---|---|
+| Before | tmpfs | about 60 to 150 | 1.66 s | passed |
+| After | tmpfs | about 65 | 1.22 s | passed |
+| After | tmpfs | 150 to 180 | 2.14 s, in the target's election | two writes over the limit |
+| After | disk | up to 226 | 23.7 s | failed, with 35 lost leases |
+
+In the last run both clusters stopped answering `Status` for seconds, while compilers used the same cores. That it was
+only the machine is likely, and not shown. The destroyed target was given up after 392 ms in that run too.
