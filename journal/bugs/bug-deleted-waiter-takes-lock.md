@@ -7,8 +7,10 @@
 
 **Cause.** The loop in `acquire` let a repeated call survive the cancellation of the first. `leaveQueue` did nothing without a known create revision.
 
-**Fix.** A waiter whose key is deleted fails, with etcd's error, or with `requested lease not found` if its lease has ended. The first transaction outlasts the call by up to 5 s, and after an unknown outcome `leaveQueue` reads the key.
+**Fix.** A waiter whose key is deleted fails, with etcd's error, or with `requested lease not found` if its lease has ended. After an unknown outcome `leaveQueue` reads the key, in a transaction that goes through the log, because a plain read can pass the first one.
 
-**Cost.** As on etcd, a repeated call fails if the first one's cancellation arrives while it waits.
+**Two regressions,** found by a second model tester. At first the initial transaction outlasted its call by 5 s, so a call that was cancelled in an outage took the lock afterwards; `TestLockThatIsCancelledInAnOutageIsNotTakenLater` shows that. And a call that was repeated after a timeout failed, because the first call's removal took their common key. A server now counts its running calls by key. Only the last one removes it, and a new one waits for a removal in progress.
 
-**Tests.** `TestWaiterWhoseKeyIsDeletedFails` and `TestLockWithAnUnknownOutcomeLeavesTheQueue`.
+**Cost.** As on etcd, a call that is repeated on another server fails if the first one's cancellation arrives while it waits.
+
+**Tests.** `TestWaiterWhoseKeyIsDeletedFails`, `TestLockWithAnUnknownOutcomeLeavesTheQueue` and `TestRepeatedLockOutlastsTheCancellationOfTheFirstCall`. `TestCancelledLockDoesNotReleaseWhatItsRepetitionHolds` now repeats the call on a second server, because the first would wait for the removal that the test holds back.

@@ -25,6 +25,7 @@ long enough. Only refusing the takeover would be safe, which was not built: a ta
 | Find | Result |
 |---|---|
 | A source with `--listen-client-http-urls` has no `/metrics` at its client address. It could be promoted, and never rolled back. | The inspection refuses a member of either cluster that does not show its proposals: `TestMemberWithoutProposalMetricsIsRefused`. |
+| A paused leader whose client address refused connections, as behind kube-proxy, counted as stopped. A lock got a second holder. | An open peer address now refutes that: `TestMemberIsStoppedOnlyIfItsPeerAddressIsClosedToo`. It stays open if the orchestrator cannot reach that address either. Requiring a refusal there would block every recovery behind a firewall that drops those packets. |
 | If the machine of the source's leader is lost during the drain of a rollback, revocations wait until that member is removed. | Open. It needs the cancellation of a decided rollback. |
 | The revert of a misplaced delete gives the key a new create revision, which reorders a lock's queue. | Open. Keeping the delete would apply half of a transaction. |
 

@@ -47,9 +47,23 @@ func (c *Client) CountProposals(ctx context.Context, address string) (protocol.P
 	// Only the HTTP client's error tells a refused connection from other failures.
 	counts, err := c.httpClient.readProposalCounts(ctx, address)
 	if errors.Is(err, syscall.ECONNREFUSED) {
+		// A load balancer or a firewall may refuse the clients of a member that is only paused.
+		if c.httpClient.isListening(ctx, c.peers[index]) {
+			return counts, fmt.Errorf("it refuses clients, but its peer address %s is open", c.peers[index])
+		}
 		return counts, ErrMemberStopped
 	}
 	return counts, cmp.Or(readErr, err)
+}
+
+func (c httpClient) isListening(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stallTimeout)
+	defer cancel()
+	connection, err := c.dial(ctx, address)
+	if err == nil {
+		connection.Close()
+	}
+	return err == nil
 }
 
 func (c httpClient) readProposalCounts(ctx context.Context, address string) (protocol.ProposalCounts, error) {

@@ -26,11 +26,12 @@ var errPageNotFound = errors.New("404 Not Found")
 type httpClient struct {
 	*http.Client
 	scheme string
+	dial   network.DialFunc
 }
 
 // newHTTPClient reads files again for each connection.
 func newHTTPClient(files plan.TLSFiles, dial network.DialFunc) httpClient {
-	client := httpClient{scheme: "http://", Client: &http.Client{
+	client := httpClient{scheme: "http://", dial: dial, Client: &http.Client{
 		Timeout:       callTimeout,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 		Transport: &http.Transport{

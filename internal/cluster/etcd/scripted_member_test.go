@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -169,6 +170,24 @@ func TestMemberWithoutProposalMetricsIsRefused(t *testing.T) {
 		i.members[protocol.Source] = []inspectedMember{{member: &member{address: server.Listener.Addr().String()}}}
 		if i.checkMetrics(t.Context(), protocol.Source) == isRefused || (i.findings[0].Remedy != "") != isRefused {
 			t.Errorf("the page %q gave the findings %+v, expected a refusal: %t", page, i.findings, isRefused)
+		}
+	}
+}
+
+func TestMemberIsStoppedOnlyIfItsPeerAddressIsClosedToo(t *testing.T) {
+	client := (&scriptedMember{version: "3.7.4"}).connect(t)
+	client.peers = []string{"peer:1"}
+	for _, isPeerOpen := range []bool{false, true} {
+		client.httpClient = newHTTPClient(plan.TLSFiles{}, func(_ context.Context, address string) (net.Conn, error) {
+			if address == client.peers[0] && isPeerOpen {
+				connection, _ := net.Pipe()
+				return connection, nil
+			}
+			return nil, syscall.ECONNREFUSED
+		})
+		_, err := client.CountProposals(t.Context(), client.members[0].address)
+		if err == nil || errors.Is(err, ErrMemberStopped) == isPeerOpen {
+			t.Errorf("with the peer address open (%t) the count returned %v", isPeerOpen, err)
 		}
 	}
 }

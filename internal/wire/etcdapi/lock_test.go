@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
@@ -116,6 +117,41 @@ func TestWaiterWhoseKeyIsDeletedFails(t *testing.T) {
 	f.waitForContenders(0)
 }
 
+// countedSessions counts the watch sessions, of which each waiting call has one.
+type countedSessions struct {
+	kv.Service
+	count *atomic.Int64
+}
+
+func (s countedSessions) Open(hello kv.Hello) (kv.Session, error) {
+	s.count.Add(1)
+	return s.Service.Open(hello)
+}
+
+func TestRepeatedLockOutlastsTheCancellationOfTheFirstCall(t *testing.T) {
+	t.Parallel()
+	service := countedSessions{startNode(t), new(atomic.Int64)}
+	f := serveService(t, service, newMember())
+	held, err := f.lock(f.ctx, f.grant(600))
+	testsupport.RequireNoError(t, err)
+	ctx, cancel := context.WithCancel(f.ctx)
+	lease, result := f.grant(600), make(chan error, 1)
+	go func() { _, _ = f.lock(ctx, lease) }()
+	go func() {
+		_, err := f.lock(f.ctx, lease)
+		result <- err
+	}()
+	testsupport.WaitUntil(t, testTimeout, "both calls wait", func() bool { return service.count.Load() >= 2 })
+	cancel()
+	select {
+	case err := <-result:
+		t.Fatalf("the repeated call returned %v while another client holds the lock", err)
+	case <-time.After(time.Second):
+	}
+	testsupport.RequireNoError(t, f.unlock(held))
+	testsupport.RequireNoError(t, <-result)
+}
+
 // lostEnqueueReply applies the transaction with which the second contender enters the queue, and withholds its reply.
 type lostEnqueueReply struct {
 	kv.Service
@@ -147,6 +183,39 @@ func TestLockWithAnUnknownOutcomeLeavesTheQueue(t *testing.T) {
 	_, err = f.lock(ctx, f.grant(600))
 	requireEqual(t, "status code", status.Code(err), codes.Canceled)
 	f.waitForContenders(1)
+}
+
+// unavailableNode passes on the first transaction only once isBack is closed, unless its call has ended by then.
+type unavailableNode struct {
+	kv.Service
+	arrived, isBack, finished chan struct{}
+}
+
+func (s unavailableNode) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	if txn := request.Op.Txn; txn != nil && len(txn.Then) == 3 {
+		defer close(s.finished)
+		close(s.arrived)
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-s.isBack:
+		}
+	}
+	return s.Service.Do(ctx, request)
+}
+
+func TestLockThatIsCancelledInAnOutageIsNotTakenLater(t *testing.T) {
+	t.Parallel()
+	service := unavailableNode{startNode(t), make(chan struct{}), make(chan struct{}), make(chan struct{})}
+	f := serveService(t, service, newMember())
+	ctx, cancel := context.WithCancel(f.ctx)
+	lease := f.grant(600)
+	go func() { _, _ = f.lock(ctx, lease) }()
+	<-service.arrived
+	cancel()
+	defer time.AfterFunc(3*time.Second, func() { close(service.isBack) }).Stop()
+	<-service.finished
+	requireEqual(t, "the count of contenders", f.get("name/", clientv3.WithPrefix()).Count, 0)
 }
 
 // delayedCleanup holds the transaction with which a cancelled call leaves its queue.
@@ -184,7 +253,7 @@ func TestCancelledLockDoesNotReleaseWhatItsRepetitionHolds(t *testing.T) {
 	cancel()
 	<-service.arrived
 	testsupport.RequireNoError(t, f.unlock(first))
-	held, err := f.lock(f.ctx, lease)
+	held, err := serveService(t, service.Service, newMember()).lock(f.ctx, lease)
 	testsupport.RequireNoError(t, err)
 	close(service.release)
 	<-service.applied

@@ -1,5 +1,5 @@
 // Package etcdlock serves etcd's Lock and Election services. It calls the KV, Lease and Watch services of the same
-// grpcserver.Server and keeps no state, so any server can continue what another has begun.
+// grpcserver.Server and stores nothing, so any server can continue what another has begun.
 //
 // It uses the keys of clientv3's package concurrency: each contender has the key NAME/LEASE, and the one with the
 // lowest create revision is the holder. See journal/lock-service.md for why it does not use that package.
@@ -21,7 +21,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 )
 
@@ -40,8 +39,9 @@ var (
 
 // Register adds the Lock and Election services to a grpcserver.Server.
 func Register(registrar grpc.ServiceRegistrar) {
-	v3lockpb.RegisterLockServer(registrar, lockServer{})
-	v3electionpb.RegisterElectionServer(registrar, electionServer{})
+	calls := &callTable{}
+	v3lockpb.RegisterLockServer(registrar, lockServer{calls: calls})
+	v3electionpb.RegisterElectionServer(registrar, electionServer{calls: calls})
 }
 
 // queue is the range of the contenders for one name.
@@ -99,7 +99,7 @@ func (c *contender) newDeleteOp() *pb.RequestOp {
 
 // acquire returns once the key of lease is the holder of name, with the header of a request that has shown that.
 // It leaves the value of an existing key as it is, and returns that value.
-func acquire(ctx context.Context, name []byte, lease int64, value []byte,
+func acquire(ctx context.Context, calls *callTable, name []byte, lease int64, value []byte,
 ) (c *contender, storedValue []byte, header *pb.ResponseHeader, err error) {
 	if lease == 0 {
 		granted, err := leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: defaultTTLSeconds})
@@ -110,26 +110,23 @@ func acquire(ctx context.Context, name []byte, lease int64, value []byte,
 	}
 	c = &contender{queue: newQueue(name), lease: lease}
 	c.key = fmt.Appendf(nil, "%s%x", c.start, lease)
-	storedValue, header, err = c.enqueue(ctx, value)
+	calls.beginCall(ctx, string(c.key))
+	if err = ctx.Err(); err == nil {
+		storedValue, header, err = c.enqueue(ctx, value)
+	}
 	if header == nil && err == nil {
 		header, err = c.waitForPredecessors(ctx)
 	}
+	var removeKey func()
 	if err != nil {
-		c.leaveQueue(ctx)
+		removeKey = func() { c.leaveQueue(ctx) }
 	}
+	calls.endCall(string(c.key), removeKey)
 	return c, storedValue, header, err
 }
 
 // enqueue creates the key unless it exists. It returns a header if the key is the holder.
 func (c *contender) enqueue(ctx context.Context, value []byte) (storedValue []byte, _ *pb.ResponseHeader, _ error) {
-	// The outcome must be known even if the call ends first, or the key could enter the queue after leaveQueue.
-	callContext := ctx
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	defer context.AfterFunc(callContext, func() {
-		wakeup.Sleep(ctx, leaveTimeout)
-		cancel()
-	})()
 	readOwn, readHolder := newRangeOp(&pb.RangeRequest{Key: c.key}), newRangeOp(c.selectHolder())
 	request := c.newTxn(c.newPutOp(value), readOwn, readHolder)
 	request.Failure = request.Success[1:]
@@ -191,9 +188,18 @@ func (c *contender) leaveQueue(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), leaveTimeout)
 	defer cancel()
 	if c.createRevision == 0 {
-		// The outcome of enqueue may be unknown.
-		own, err := keys.Range(ctx, &pb.RangeRequest{Key: c.key, KeysOnly: true})
-		if err != nil || len(own.Kvs) == 0 {
+		// The outcome of enqueue may be unknown. A read could pass it, so this one has a delete that never runs, and
+		// follows it through the log.
+		response, err := keys.Txn(ctx, &pb.TxnRequest{
+			Compare: []*pb.Compare{compareCreateRevision(c.key, nil, pb.Compare_LESS, 0)},
+			Success: []*pb.RequestOp{c.newDeleteOp()},
+			Failure: []*pb.RequestOp{newRangeOp(&pb.RangeRequest{Key: c.key, KeysOnly: true})},
+		})
+		if err != nil {
+			return
+		}
+		own := response.Responses[0].GetResponseRange()
+		if len(own.Kvs) == 0 {
 			return
 		}
 		c.createRevision = own.Kvs[0].CreateRevision

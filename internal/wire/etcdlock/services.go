@@ -18,11 +18,14 @@ import (
 var errMissingLeader = errors.New(`"leader" field must be provided`)
 
 // Each unary method releases its slot, because the calls that it makes need slots too.
-type lockServer struct{ v3lockpb.UnsafeLockServer }
+type lockServer struct {
+	v3lockpb.UnsafeLockServer
+	calls *callTable
+}
 
-func (lockServer) Lock(ctx context.Context, request *v3lockpb.LockRequest) (*v3lockpb.LockResponse, error) {
+func (s lockServer) Lock(ctx context.Context, request *v3lockpb.LockRequest) (*v3lockpb.LockResponse, error) {
 	defer grpcserver.ReleaseSlot(ctx)()
-	holder, _, header, err := acquire(ctx, request.Name, request.Lease, nil)
+	holder, _, header, err := acquire(ctx, s.calls, request.Name, request.Lease, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -40,12 +43,13 @@ func (lockServer) Unlock(ctx context.Context, request *v3lockpb.UnlockRequest) (
 
 type electionServer struct {
 	v3electionpb.UnsafeElectionServer
+	calls *callTable
 }
 
-func (electionServer) Campaign(ctx context.Context, request *v3electionpb.CampaignRequest,
+func (s electionServer) Campaign(ctx context.Context, request *v3electionpb.CampaignRequest,
 ) (*v3electionpb.CampaignResponse, error) {
 	defer grpcserver.ReleaseSlot(ctx)()
-	leader, storedValue, header, err := acquire(ctx, request.Name, request.Lease, request.Value)
+	leader, storedValue, header, err := acquire(ctx, s.calls, request.Name, request.Lease, request.Value)
 	if err == nil && !bytes.Equal(storedValue, request.Value) {
 		header, err = leader.proclaimValue(ctx, request.Value)
 	}
