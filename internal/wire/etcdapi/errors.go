@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -45,10 +46,14 @@ var errUnknownMembers = status.Error(codes.FailedPrecondition,
 	"cutover: this node cannot list members, because it was started without --etcd-endpoints")
 
 // lockDelayError has a code that no stock client repeats, and that npm counts as no failure of the host.
-type lockDelayError string
+type lockDelayError struct {
+	message string
+	// remaining is a lower bound, because the lease clock runs no faster than time.
+	remaining time.Duration
+}
 
 func (e lockDelayError) Error() string {
-	return "cutover: " + string(e) + "; the request had no effect"
+	return "cutover: " + e.message + "; the request had no effect"
 }
 
 // GRPCStatus is called by package status.
@@ -75,7 +80,7 @@ func convertError(err error) error {
 	case kv.CodeInvalidRequest:
 		code = codes.InvalidArgument
 	case kv.CodeLockDelay:
-		return lockDelayError(converted.Message)
+		return lockDelayError{converted.Message, converted.RetryAfter}
 	case kv.CodeReplyTooLarge:
 		code = codes.ResourceExhausted
 	}

@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
@@ -12,8 +13,12 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// lockDelayInterval separates two attempts of a write that the lock delay refuses.
-const lockDelayInterval = time.Second
+// Two attempts of a write that the lock delay refuses are apart by what remains of that delay, within these bounds.
+// Each attempt costs a log entry, and every client of a site may be waiting.
+const (
+	minLockDelayInterval = time.Second
+	maxLockDelayInterval = time.Minute
+)
 
 // sendAfterLockDelay sends request, and repeats it while the lock delay after a restore refuses it, so that a stock
 // mutex waits as it would for another holder. It returns that refusal, which had no effect, if the call cannot wait.
@@ -24,15 +29,21 @@ func (s *server) sendAfterLockDelay(ctx context.Context, call *etcdconn.Call, re
 	for {
 		attempt := *request
 		response, err := s.sendRequest(ctx, call, &attempt)
-		if _, isDelayed := errors.AsType[lockDelayError](err); !isDelayed {
+		delay, isDelayed := errors.AsType[lockDelayError](err)
+		if !isDelayed {
 			return response, err
 		}
-		if call.Library == replication.LibraryNode && time.Now().After(npmDeadline) {
-			return nil, err
+		// The random part spreads the attempts at the end of the delay.
+		interval := min(max(delay.remaining+rand.N(minLockDelayInterval), minLockDelayInterval), maxLockDelayInterval)
+		if call.Library == replication.LibraryNode {
+			if time.Now().After(npmDeadline) {
+				return nil, err
+			}
+			interval = minLockDelayInterval
 		}
 		waitContext, cancel := wakeup.WithCancelChannel(ctx, call.GetStopSignal())
 		reacquireSlot := grpcserver.ReleaseSlot(ctx)
-		hasWaited := wakeup.Sleep(waitContext, lockDelayInterval)
+		hasWaited := wakeup.Sleep(waitContext, interval)
 		reacquireSlot()
 		cancel()
 		switch {

@@ -21,6 +21,8 @@ type lockDelayService struct {
 	kv.Service
 	delayEnd     time.Time
 	requestCount atomic.Int64
+	// reportsRemaining sets the refusal's RetryAfter, as a store does.
+	reportsRemaining bool
 }
 
 func (s *lockDelayService) Do(_ context.Context, request *kv.Request) (*kv.Response, error) {
@@ -29,7 +31,11 @@ func (s *lockDelayService) Do(_ context.Context, request *kv.Request) (*kv.Respo
 	}
 	s.requestCount.Add(1)
 	if time.Now().Before(s.delayEnd) {
-		return nil, kv.ErrLockDelay
+		refusal := *kv.ErrLockDelay
+		if s.reportsRemaining {
+			refusal.RetryAfter = time.Until(s.delayEnd)
+		}
+		return nil, &refusal
 	}
 	return &kv.Response{Result: kv.OpResult{Txn: &kv.TxnResponse{}}}, nil
 }
@@ -48,6 +54,18 @@ func TestTransactionWaitsForTheLockDelayUntilItsDeadline(t *testing.T) {
 			lateness > time.Second {
 			t.Errorf("the transaction succeeded %s late after %d attempts, expected at most 1s and 125", lateness,
 				count)
+		}
+	})
+}
+
+func TestWriteSleepsThroughALockDelayOfKnownLength(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		service := &lockDelayService{delayEnd: time.Now().Add(90 * time.Second), reportsRemaining: true}
+		_, err := connectInMemory(t, service).Do(t.Context(), writeOps["txn"])
+		testsupport.RequireNoError(t, err)
+		if count, lateness := service.requestCount.Load(), time.Since(service.delayEnd); count != 3 ||
+			lateness > time.Second {
+			t.Errorf("the write succeeded %s late after %d attempts, expected at most 1s and 3", lateness, count)
 		}
 	})
 }
