@@ -59,6 +59,8 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 - [wrong-answers](wrong-answers.md), [assumption-attempts](assumption-attempts.md): which faults were removed, and which
   remain assumptions.
 - *Superseded:* [restored-primary](restored-primary.md), by unproven-groups.
+- [witnesses](witnesses.md): a registration, bridges and gateways expose a reverted primary.
+- [restore-gate](restore-gate.md): every restore, import and override passes one gate.
 
 ## Consensus and disks
 
@@ -161,12 +163,21 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 - [etcd-frozen-standby](etcd-frozen-standby.md): a cluster refuses writes before it is checked and erased.
 - [etcd-lease-records](etcd-lease-records.md): tagged ids tell ended leases from those of direct clients.
 - [etcd-to-v2](etcd-to-v2.md): v2 nodes act as members behind an in-memory etcd API.
+- [etcd-migration-identity](etcd-migration-identity.md): `init` gives the clusters of a migration an id.
+- [etcd-reverted-primary](etcd-reverted-primary.md), [etcd-deleted-reserved-keys](etcd-deleted-reserved-keys.md): a
+  primary must hold what its witnesses have seen.
+- [etcd-standby-revocations](etcd-standby-revocations.md): no cluster takes over with a revocation of a live lease.
+- [etcd-backlog](etcd-backlog.md): a long backlog is read from a snapshot.
+- [etcd-renewals](etcd-renewals.md): renewals wait behind no other work.
+- [evidence-of-loss](evidence-of-loss.md): only a party on the data path can report a loss.
 
 ## Security
 
 - [tls](tls.md): certificates carry roles.
 - [certificate-lifecycle](certificate-lifecycle.md): they are reloaded and revoked without a restart.
 - [authorization](authorization.md): a certificate can limit a client to prefixes.
+- [credential-files](credential-files.md): credentials are accepted whole, and revocations only grow.
+- [lease-owners](lease-owners.md): the store records who owns a lease.
 
 ## Testing
 

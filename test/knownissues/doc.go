@@ -1,4 +1,4 @@
-// Package knownissues holds only tests: expected failures that show issues of docs/known-issues.md. Those on real
+// Package knownissues holds only tests: expected failures that show the known issues of README.md. Those on real
 // processes need the build tag knownissues, and user namespaces. The tests named TestOverload... depend on the
 // machine's speed, so CI omits them.
 //
