@@ -76,13 +76,17 @@ type history struct {
 	withoutPrevious    context.Context
 	endWithoutPrevious context.CancelFunc
 
+	// advanceMutex orders the calls that advance the hub. It guards compaction, the last through this gateway.
+	advanceMutex sync.Mutex
+	compaction   kv.Revision
+
 	mutex    sync.Mutex
 	segments []*segment
 	useCount int64
 	// rangeLoadCount includes rangeLoads.
 	rangeLoadCount int
-	// firstRevision is the lowest that may still be loaded. compaction is the last through this gateway.
-	firstRevision, compaction kv.Revision
+	// firstRevision is the lowest that may still be loaded.
+	firstRevision kv.Revision
 	// misses holds the lowest and the highest cursor that a scan has not found since their last load began, or 0.
 	misses [2]kv.Revision
 }
@@ -227,18 +231,22 @@ func (h *history) appendRevisions(growing *segment, revisions []protocol.Revisio
 	return growing, totalSize
 }
 
-// advanceRevision lets the hub deliver the revisions through last.
-func (h *history) advanceRevision(last kv.Revision) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+// advanceRevision lets the hub deliver the revisions through last. followsSkip means that some may not be in memory.
+func (h *history) advanceRevision(last kv.Revision, followsSkip bool) {
+	h.advanceMutex.Lock()
+	defer h.advanceMutex.Unlock()
+	if followsSkip {
+		// The hub's scan of all keys would start a load of them, for which each watch would then wait.
+		h.hub.ReplaceStore(h)
+	}
 	h.revision.Store(int64(last))
 	h.hub.Advance(last, h.compaction)
 }
 
 // recordCompaction refuses new watches before revision, as etcd does, even while those events are in memory.
 func (h *history) recordCompaction(revision kv.Revision) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
+	h.advanceMutex.Lock()
+	defer h.advanceMutex.Unlock()
 	h.compaction = max(h.compaction, revision)
 	h.hub.Advance(h.GetRevision(), h.compaction)
 }

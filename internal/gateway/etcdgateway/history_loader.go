@@ -95,14 +95,14 @@ func (h *history) followPrimary(ctx context.Context) {
 	h.mutex.Lock()
 	growing := h.addSegment(nil, kv.Revision(head))
 	h.mutex.Unlock()
-	h.advanceRevision(growing.last)
+	h.advanceRevision(growing.last, growing.last > h.GetRevision())
 	go wakeup.RunEvery(ctx, lagCheckInterval, func() {
 		if head, err := h.upstream.ReadRevision(ctx); err == nil && head-h.revision.Load() > maxLagRevisionCount {
 			cancel()
 		}
 	})
 	h.fillSegments(ctx, growing, func(last kv.Revision, _ int) bool {
-		h.advanceRevision(last)
+		h.advanceRevision(last, false)
 		return true
 	})
 }

@@ -23,6 +23,8 @@ const keyCount = 7
 
 // fakeUpstream puts the key r modulo keyCount at each revision r.
 type fakeUpstream struct {
+	// backlogLoadCount counts the watches of all keys, after the first, that begin far behind.
+	backlogLoadCount                            atomic.Int64
 	head, compaction, watchCount, previousCount atomic.Int64
 	canWatchRanges                              bool
 	// The revisions between gapStart and gapEnd do not exist, as on a restored v2 cluster.
@@ -42,7 +44,9 @@ func (u *fakeUpstream) CanWatchRanges() bool { return u.canWatchRanges }
 func (u *fakeUpstream) WatchKeys(ctx context.Context, keys *kv.KeyRange, after int64, withPrevious bool,
 	deliver func([]protocol.Revision),
 ) error {
-	u.watchCount.Add(1)
+	if u.watchCount.Add(1) > 1 && keys == nil && u.head.Load()-after > maxLagRevisionCount {
+		u.backlogLoadCount.Add(1)
+	}
 	for wakeup.Sleep(ctx, 100*time.Microsecond) {
 		head := u.head.Load()
 		if compaction := u.compaction.Load(); after+1 < compaction {
@@ -191,6 +195,9 @@ func TestLongBacklogOfAllKeysDelaysNoWatch(t *testing.T) {
 	source.head.Store(head)
 	testsupport.RequireNoError(t, receiveThrough(t.Context(), h, 101, 1000))
 	testsupport.RequireNoError(t, receiveThrough(t.Context(), h, head, source.head.Add(100)))
+	if count := source.backlogLoadCount.Load(); count != 0 {
+		t.Errorf("the history began %d loads of the backlog of all keys, expected none", count)
+	}
 }
 
 func TestCompactionEndsOnlyTheWatchesBeforeIt(t *testing.T) {
