@@ -89,7 +89,7 @@ func TestRetiredNodesServeClientsThatWereOffline(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		const expected = "[{127.0.0.1 cutover 1 0 } {127.0.0.2 clientv3 1 0 }]"
+		const expected = "[{127.0.0.1 cutover 1 0 false } {127.0.0.2 clientv3 1 0 false }]"
 		if hosts, cluster := fmt.Sprint(status.Sites[0].EtcdHosts), both.GetStatus().Cluster; hosts != expected ||
 			cluster != s.Target.Name {
 			return fmt.Errorf("the hosts are %s and the client of both is on %s, expected %s and the target", hosts,

@@ -58,7 +58,7 @@ func TestGatewayInheritsARetiredAddress(t *testing.T) {
 	s.connectFromHost("127.0.0.2", addresses[:1])
 	s.waitUntil(func() error {
 		status, err := s.orchestrator.GetStatus(s.ctx)
-		if err == nil && fmt.Sprint(status.Sites[0].EtcdHosts) != "[{127.0.0.2 clientv3 1 0 }]" {
+		if err == nil && fmt.Sprint(status.Sites[0].EtcdHosts) != "[{127.0.0.2 clientv3 1 0 false }]" {
 			err = fmt.Errorf("the hosts are %v, expected the client of the inherited address",
 				status.Sites[0].EtcdHosts)
 		}
