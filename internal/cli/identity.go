@@ -58,7 +58,7 @@ func loadServerPolicy(command *cobra.Command, root string, expected ...security.
 // followCredentials reloads the server's credentials, unless nil, until ctx ends, and exports their expiry.
 func followCredentials(ctx context.Context, credentials *security.Credentials, logger *slog.Logger) {
 	if credentials != nil {
-		exporter.SetCredentials(credentials)
+		exporter.AddCredentials(ctx, credentials)
 		go credentials.FollowFiles(ctx, logger)
 	}
 }

@@ -23,7 +23,7 @@ func openServedEtcdSite(ctx context.Context, site plan.Site, logger *slog.Logger
 	if err != nil {
 		return nil, err
 	}
-	go credentials.FollowFiles(ctx, logger)
+	followCredentials(ctx, credentials, logger)
 	site.Target.Identity = ""
 	return etcd.OpenSite(site, certs.NewSiteDialer(credentials, dial, site))
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"net/http"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"unicode/utf8"
 
@@ -16,7 +17,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/zorvanne/cutover/internal/flow/budget"
-	"github.com/zorvanne/cutover/internal/network/security"
 )
 
 // The paths that an Exporter serves.
@@ -37,7 +37,8 @@ type Snapshot interface {
 // Exporter serves the snapshots of one process. Its zero value reports a process that is starting.
 type Exporter struct {
 	getSnapshot atomic.Pointer[func() Snapshot]
-	credentials atomic.Pointer[security.Credentials]
+	// credentials has each *security.Credentials of AddCredentials as a key.
+	credentials sync.Map
 }
 
 // SetSource makes every later request call getSnapshot.
@@ -105,7 +106,7 @@ func (c collector) Collect(output chan<- prometheus.Metric) {
 	snapshot, writer := c.exporter.takeSnapshot(), sampleWriter{output: output}
 	writer.writeFlag("ready", "Whether "+ReadyPath+" succeeds.", snapshot.checkReady() == nil)
 	snapshot.writeMetrics(writer)
-	writeCertificate(writer, c.exporter.credentials.Load())
+	c.exporter.writeCertificate(writer)
 	writeDenials(writer)
 	writeBudget(writer.addLabel("budget", "clients"), budget.ProcessSet.Clients.GetUsage())
 	writeBudget(writer.addLabel("budget", "forwarded"), budget.ProcessSet.Forwarded.GetUsage())
