@@ -132,8 +132,7 @@ func (l *revocationList) addFile(contents []byte) error {
 	case string(bytes.TrimSpace(contents)) == "# "+blockCountSetting+": 0":
 		return nil
 	case len(blocks) == 0:
-		return fmt.Errorf("%w; copy it again, or to revoke nothing delete it or write the line \"# %s: 0\"", err,
-			blockCountSetting)
+		return fmt.Errorf("%w; copy it again, or to revoke nothing delete it", err)
 	case len(blocks) < expectedCount:
 		err = cmp.Or(err, fmt.Errorf("%s has %d PEM blocks, and its line \"# %s:\" counts %d; copy it again",
 			RevocationFile, len(blocks), blockCountSetting, expectedCount))
