@@ -29,4 +29,15 @@ A node accepts about 1,000 handshakes a second for four processors, so 8,000 cli
 | Let the dialer reconnect after its own renewal | Rejected: stock clients do not. |
 | **End it at a random time in the last hour** | Chosen, or in the last twelfth of a short life. A connection that opens within that window lasts until the expiry, so a peer without a renewal reconnects only once. |
 
+That first version only closed a connection at its next read, so an idle stock client always [lost its next write](bugs/bug-renewed-client-loses-write.md). The library repeats a write safely; clientv3 does not.
+
+| Option for stock clients | Outcome |
+|---|---|
+| Close from a timer | Rejected: a busy client still loses the write in progress. |
+| Drain at the expiry | Rejected: the connection would outlive its certificate. |
+| **Drain at the random time, and close at the expiry** | Chosen. The drain is that of a stopping server. It begins at least 10 s, or half of the connection's remaining life, before the expiry. |
+
+The loop that reloads the files checks these connections twice a second. A timer for each would not see a removed authority.
+A dialer cannot drain, so it keeps a connection until the server's certificate expires, and the server ends it earlier for its own certificate too.
+
 The removal of an authority is not spread, because it may be urgent. It costs each server what a restart of its connections does, so the manual removes it from one at a time.

@@ -10,6 +10,8 @@ A bridge's or gateway's certificate wrote through a dedicated gateway.
 **Fix.** In front of etcd, an identity of another site fails the handshake. The orchestrator, operators and monitors get a policy that permits no key, because the plan's `tls` certificate, which polls the status, may be one of them.
 A dedicated gateway answers a session of a bridge or gateway with `Unavailable`, after which it tries another address.
 
+In front of etcd, the site's own nodes, bridges and gateways keep full access: each of them already holds or copies every key. The manual said otherwise of bridges and gateways, and was corrected.
+
 **Cost.** None.
 
 **Test.** `TestEtcdListenerLimitsEachRole` in `internal/network/security`, and `TestGatewayServesNoSessionOfABridgeOrGateway` in `muxserver`.

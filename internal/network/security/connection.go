@@ -154,6 +154,9 @@ func (c *connection) runHandshake(ctx context.Context) error {
 			return err
 		}
 	}
+	if c.listener != nil {
+		c.verified.shown = c.own.getServerKeys().chain.findFirstToExpire()
+	}
 	c.records.slot = slot
 	if err := c.tls.HandshakeContext(ctx); err != nil {
 		return err
@@ -162,6 +165,7 @@ func (c *connection) runHandshake(ctx context.Context) error {
 	c.verified.presented, c.verified.usage = c.tls.ConnectionState().PeerCertificates, x509.ExtKeyUsageClientAuth
 	if c.listener == nil {
 		c.verified.usage = x509.ExtKeyUsageServerAuth
+		c.verified.lastsUntilExpiry.Store(true)
 	}
 	if err := c.verified.checkTrust(c.own); err != nil {
 		return err

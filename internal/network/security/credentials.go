@@ -33,6 +33,9 @@ type Credentials struct {
 	reloadMutex    sync.Mutex
 	revocationFile revocationFile
 	reloadedAt     time.Time
+
+	// drainables has a *drainable as the key for each connection of DrainBeforeExpiry.
+	drainables sync.Map
 }
 
 // Load reads an identity directory, whose identity must match one of expected.

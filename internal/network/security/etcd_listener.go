@@ -76,7 +76,7 @@ func (c *Credentials) WrapEtcdListener(raw net.Listener, site string, logger *sl
 		if keys.authority != nil {
 			config.ClientAuth = tls.RequireAndVerifyClientCert
 			config.VerifyConnection = func(state tls.ConnectionState) error {
-				err := hello.Conn.(*etcdConnection).admitPeer(state, site)
+				err := hello.Conn.(*etcdConnection).admitPeer(state, site, keys.chain)
 				if err != nil {
 					refusals.logRefusal(err)
 				}
@@ -112,8 +112,18 @@ type etcdConnection struct {
 // NetConn returns the socket.
 func (c *etcdConnection) NetConn() net.Conn { return c.Conn }
 
-func (c *etcdConnection) admitPeer(state tls.ConnectionState, site string) error {
-	peer := &verifiedPeer{presented: state.PeerCertificates, usage: x509.ExtKeyUsageClientAuth}
+// etcdPeerAddress carries the connection to DrainBeforeExpiry, through any wrapper of net.Conn.
+type etcdPeerAddress struct {
+	net.Addr
+	conn *etcdConnection
+}
+
+func (c *etcdConnection) RemoteAddr() net.Addr { return etcdPeerAddress{c.Conn.RemoteAddr(), c} }
+
+func (c *etcdConnection) admitPeer(state tls.ConnectionState, site string, shown chain) error {
+	peer := &verifiedPeer{
+		presented: state.PeerCertificates, usage: x509.ExtKeyUsageClientAuth, shown: shown.findFirstToExpire(),
+	}
 	identity, err := readEtcdPeerIdentity(state)
 	if err == nil && identity.Site != "" {
 		err = identity.Check(Identity{Role: identity.Role, Site: site})

@@ -9,8 +9,8 @@ import (
 	"time"
 )
 
-// A connection ends at a random time in the last 1/expiryWindowDivisor of its peer's certificate, or the last
-// maxExpiryWindow. Certificates that were issued together would otherwise end all of a site's connections at once.
+// A server ends a connection at a random time in the last 1/expiryWindowDivisor of either end's certificate, or the
+// last maxExpiryWindow. Certificates that were issued together would otherwise end all of a site's connections at once.
 const (
 	expiryWindowDivisor = 12
 	maxExpiryWindow     = time.Hour
@@ -20,6 +20,10 @@ const (
 type verifiedPeer struct {
 	presented []*x509.Certificate
 	usage     x509.ExtKeyUsage
+	// shown is the first to expire of the certificates that a server has shown to the peer. It is nil in a dialer.
+	shown *x509.Certificate
+	// lastsUntilExpiry disables the deadline, for a dialer and for a connection that is drained instead.
+	lastsUntilExpiry atomic.Bool
 	// latest is nil until checkTrust has succeeded.
 	latest atomic.Pointer[peerVerdict]
 }
@@ -28,8 +32,8 @@ type verifiedPeer struct {
 type peerVerdict struct {
 	keys    *keySet
 	revoked *revocationList
-	// The connection ends at deadline, which is no later than expiry.
-	expiry, deadline time.Time
+	// The connection ends at deadline, or is drained from drainTime. Neither is later than expiry.
+	expiry, deadline, drainTime time.Time
 }
 
 // checkTrust returns an error once own would refuse a handshake with the peer's certificate, or soon will for its
@@ -45,16 +49,26 @@ func (p *verifiedPeer) checkTrust(own *Credentials) error {
 			return err
 		}
 		first := verified.findFirstToExpire()
-		next := &peerVerdict{keys: keys, revoked: revoked, expiry: first.NotAfter, deadline: chooseDeadline(first)}
+		next := &peerVerdict{keys: keys, revoked: revoked, expiry: first.NotAfter}
 		if verdict != nil && verdict.expiry.Equal(next.expiry) {
-			next.deadline = verdict.deadline
+			next.deadline, next.drainTime = verdict.deadline, verdict.drainTime
+		} else {
+			if p.shown != nil && p.shown.NotAfter.Before(first.NotAfter) && time.Now().Before(p.shown.NotAfter) {
+				first = p.shown
+			}
+			next.deadline = chooseDeadline(first)
+			next.drainTime = chooseDrainTime(next.deadline, first.NotAfter)
 		}
 		p.latest.Store(next)
 		verdict = next
 	}
-	if time.Now().After(verdict.deadline) {
-		return fmt.Errorf("the certificate of %.200q expires at %s: %w", p.presented[0].Subject.CommonName,
-			verdict.expiry.UTC().Format(time.RFC3339), errNeedsHandshake)
+	end := verdict.deadline
+	if p.lastsUntilExpiry.Load() {
+		end = verdict.expiry
+	}
+	if time.Now().After(end) {
+		return fmt.Errorf("a certificate of the connection with %.200q expires, so it ended at %s: %w",
+			p.presented[0].Subject.CommonName, end.UTC().Format(time.RFC3339), errNeedsHandshake)
 	}
 	return nil
 }

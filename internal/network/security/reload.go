@@ -75,6 +75,7 @@ func (c *Credentials) FollowFiles(ctx context.Context, logger *slog.Logger) {
 	keys, serverKeys, revoked, problem := c.keys.Load(), c.getServerKeys(), c.revoked.Load(), fmt.Sprint(nil)
 	wakeup.RunEvery(ctx, ReloadInterval/2, func() {
 		c.reloadIfDue()
+		c.checkDrainables()
 		if keys != c.keys.Load() || serverKeys != c.getServerKeys() || revoked != c.revoked.Load() {
 			keys, serverKeys, revoked = c.keys.Load(), c.getServerKeys(), c.revoked.Load()
 			logger.Info("reloaded the identity directory", "expiry", c.GetValidity().End,

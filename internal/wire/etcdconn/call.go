@@ -52,7 +52,7 @@ func GetCall(ctx context.Context) *Call {
 	return &Call{Library: IdentifyLibrary(ctx), table: &Table{}, connection: &connection{requestClose: func() {}}}
 }
 
-// GetStopSignal returns a channel that is closed when a stream must end, because the server is about to stop.
+// GetStopSignal returns a channel that is closed when a stream must end, because its connection is being drained.
 func (c *Call) GetStopSignal() <-chan struct{} { return c.connection.stopSignal }
 
 // GetOutage returns the duration of the server's outage, or 0.

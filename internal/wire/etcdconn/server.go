@@ -47,6 +47,7 @@ func (t *Table) ServeConnection(ctx context.Context, server *grpcserver.Server, 
 		return
 	}
 	defer t.removeConnection(c)
+	defer security.DrainBeforeExpiry(conn, c.drain)()
 	served.Serve()
 }
 

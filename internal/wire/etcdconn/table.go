@@ -70,8 +70,17 @@ type connection struct {
 	// requestClose sends GOAWAY, and closes the connection when its calls have ended. It does not block.
 	requestClose     func()
 	isCloseScheduled atomic.Bool
-	// stopSignal is closed when the streams must end, because the server stops.
+	// stopSignal is closed when the streams must end, because the server stops or a certificate is about to expire.
 	stopSignal chan struct{}
+	drainOnce  sync.Once
+}
+
+// drain moves the client's further calls, and then its streams, to another connection. It does not block.
+func (c *connection) drain() {
+	c.drainOnce.Do(func() {
+		c.requestClose()
+		time.AfterFunc(goAwayDelay, func() { close(c.stopSignal) })
+	})
 }
 
 func (c *connection) getLibrary() replication.EtcdLibrary {
@@ -176,9 +185,7 @@ func (t *Table) scheduleCloses() {
 	t.isStopping = true
 	spread := min(time.Duration(len(t.connections))*closeInterval, maxCloseSpread)
 	for c := range t.connections {
-		delay := rand.N(spread)
-		time.AfterFunc(delay, c.requestClose)
-		time.AfterFunc(delay+goAwayDelay, func() { close(c.stopSignal) })
+		time.AfterFunc(rand.N(spread), c.drain)
 	}
 }
 
