@@ -98,15 +98,41 @@ func (deletingPrimary) Txn(context.Context, *pb.TxnRequest) (*pb.TxnResponse, er
 
 func TestBulkWriteIsReportedUntilItsRelease(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
+	clock := &manualClock{}
 	gateway := &Gateway{epoch: protocol.Epoch{Number: 1, Mode: protocol.ModeSync}, hasEpoch: true,
-		Site: Site{Clusters: [2]Cluster{deletingPrimary{}, unresponsiveStandby{cancel: cancel}}, Clock: SystemClock{}}}
+		Site: Site{Clusters: [2]Cluster{deletingPrimary{}, unresponsiveStandby{cancel: cancel}}, Clock: clock}}
 	_, err := gateway.executeFenced(ctx, gateway.epoch, &pb.TxnRequest{})
+	clock.now += time.Millisecond
 	if waits := gateway.GetWaits(); err == nil || waits.BulkWrite == 0 || waits.Oldest == 0 {
 		t.Errorf("the write returned %v, and the waits are %+v, expected an error and two waits", err, waits)
 	}
 	gateway.recordRelease(2)
 	if waits := gateway.GetWaits(); waits != (ConfirmationWaits{}) {
 		t.Errorf("the waits are %+v after the release, expected none", waits)
+	}
+}
+
+// manualClock advances only by a test's assignment.
+type manualClock struct {
+	SystemClock
+	now time.Duration
+}
+
+func (c *manualClock) GetTime() time.Duration { return c.now }
+
+// A revision that no bridge can replay must not delay the detach as long as the largest delete does.
+func TestBulkWriteIsReportedOnlyForAsLongAsItsKeysCanTake(t *testing.T) {
+	clock := &manualClock{}
+	gateway := &Gateway{epoch: protocol.Epoch{Number: 1, Mode: protocol.ModeSync}, Site: Site{Clock: clock}}
+	gateway.recordWriteSize(gateway.epoch, 2, 10_000)
+	clock.now = 2 * time.Second
+	if waits := gateway.GetWaits(); waits.BulkWrite != 0 {
+		t.Errorf("the waits are %+v after 2s for 10,000 keys, expected no bulk write", waits)
+	}
+	gateway.recordWriteSize(gateway.epoch, 3, 300_000)
+	clock.now += 20 * time.Second
+	if waits := gateway.GetWaits(); waits.BulkWrite < 20*time.Second {
+		t.Errorf("the waits are %+v after 20s for 300,000 more keys, expected that bulk write", waits)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -42,6 +43,8 @@ type Gateway struct {
 	lastEvent *mvccpb.Event
 	// oldestWait and bulkWait are for GetWaits.
 	oldestWait, bulkWait awaitedRevision
+	// bulkDeadline is when the replay of every bulk write should have ended.
+	bulkDeadline time.Duration
 	// visibleRevision is the highest that clients may see.
 	visibleRevision atomic.Int64
 }

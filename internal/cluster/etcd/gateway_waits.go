@@ -8,14 +8,18 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
 
-// bulkKeyCount is the number of keys from which the mirror may need over 0.1 s for one revision.
-const bulkKeyCount = 10_000
+const (
+	// bulkKeyCount is the number of keys from which the mirror may need over 0.1 s for one revision.
+	bulkKeyCount = 10_000
+	// maxReplayTimePerKey is ten times the measured one. A mirror that takes longer has stopped.
+	maxReplayTimePerKey = 100 * time.Microsecond
+)
 
 // ConfirmationWaits says for how long a gateway has waited for the standby. Each is 0 if nothing waits.
 type ConfirmationWaits struct {
 	// Oldest is the age of the oldest result that the standby has not confirmed.
 	Oldest time.Duration
-	// BulkWrite is the same among the revisions of at least bulkKeyCount keys.
+	// BulkWrite is the same among the revisions of at least bulkKeyCount keys, while their replay may last.
 	BulkWrite time.Duration
 }
 
@@ -36,7 +40,11 @@ func (g *Gateway) GetWaits() ConfirmationWaits {
 		}
 		return g.Clock.GetTime() - awaited.start
 	}
-	return ConfirmationWaits{Oldest: getAge(g.oldestWait), BulkWrite: getAge(g.bulkWait)}
+	waits := ConfirmationWaits{Oldest: getAge(g.oldestWait)}
+	if g.Clock.GetTime() < g.bulkDeadline {
+		waits.BulkWrite = getAge(g.bulkWait)
+	}
+	return waits
 }
 
 // isAwaited needs g.mutex.
@@ -57,7 +65,11 @@ func (g *Gateway) recordWait(oldest *awaitedRevision, awaited awaitedRevision) {
 // recordWriteSize notes that revision has changed keyCount keys.
 func (g *Gateway) recordWriteSize(epoch protocol.Epoch, revision, keyCount int64) {
 	if keyCount >= bulkKeyCount {
-		g.recordWait(&g.bulkWait, awaitedRevision{epoch, revision, g.Clock.GetTime()})
+		now := g.Clock.GetTime()
+		g.recordWait(&g.bulkWait, awaitedRevision{epoch, revision, now})
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.bulkDeadline = max(g.bulkDeadline, now+time.Duration(keyCount)*maxReplayTimePerKey)
 	}
 }
 
