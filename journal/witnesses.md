@@ -22,13 +22,15 @@ It resumed by itself after 1 s, and an orchestrator or a bridge had that long to
 `Control.RegisteredEpoch` holds for one epoch, so a restore, an override and a retire end it without a rule of their own. A `cancel` ends it explicitly, since the orchestrator may then go.
 The source is registered only once the target has answered. A restarted orchestrator verifies nothing without the target, so a site whose target is not built yet would stay down after a power loss.
 
-**Cost.** A registered source whose quorum restarts serves nothing while the orchestrator is down, or has restarted too and lacks the target. An async primary already waits like that.
+**Cost.** A registered source whose quorum restarts serves nothing while the orchestrator is down, or has restarted too and [lacks most of the target](bugs/bug-unused-target-blocks-source.md). An async primary already waits like that.
 `status` names the override. With an orchestrator it resumes without the 1 s. The plan's topology reaches clients from `init` on, and a second `init` after the loss of the source's disks is refused.
 
 ## Any other standalone primary
 
 A retired target must restart alone, because its orchestrator may be gone. Bridges and dedicated gateways poll it anyway, so they keep the orchestrator's watermark in memory (`replication.Witness`), and fence a restart that lacks it.
 Gateways also send the bridges' fence for an ended epoch. Both still race with the 1 s.
+
+They also [fence an async primary](bugs/bug-standby-verifies-reverted-primary.md) that is still unverified.
 
 A lagging node may still show an earlier restart, which ends before the watermark. So only a branch that is newer than the watermark's counts.
 

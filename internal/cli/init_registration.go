@@ -3,6 +3,8 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
@@ -39,4 +41,31 @@ func registerSite(ctx context.Context, migration *plan.Plan, site plan.Site, dia
 		}
 	}
 	return fmt.Errorf("the source has not stored the registration within --timeout: %w", ctx.Err())
+}
+
+// deregistrationTimeout bounds the wait for a source's nodes to show what a cancel has committed.
+const deregistrationTimeout = 3 * time.Second
+
+// checkRegistrationsEnded fails if the leader of a cancelled source still shows its registration. An orchestrator of
+// v0.3.0 completes a cancel without ending it.
+func checkRegistrationsEnded(ctx context.Context, sites []plan.Site, dial network.DialFunc) error {
+	ctx, cancel := context.WithTimeout(ctx, deregistrationTimeout)
+	defer cancel()
+	sites = slices.DeleteFunc(slices.Clone(sites), plan.Site.IsEtcd)
+	observers, stop := startObservers(ctx, sites, dial)
+	defer stop()
+	isRegistered := func(observer *orchestrator.Observer) bool {
+		status, found := observer.GetCluster(core.RoleSource).GetView().GetLatest()
+		return found && status.IsLeader && status.Control.IsRegistered()
+	}
+	for {
+		index := slices.IndexFunc(observers, isRegistered)
+		if index < 0 {
+			return nil
+		}
+		if !wakeup.Sleep(ctx, initPollInterval) {
+			return fmt.Errorf("site %s: cluster %s still needs the orchestrator after a restart; next: upgrade the "+
+				"orchestrator, and repeat cutover cancel", sites[index].Name, sites[index].Source.Name)
+		}
+	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/zorvanne/cutover/internal/membership"
 	"github.com/zorvanne/cutover/internal/orchestrator"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 const (
@@ -186,12 +187,21 @@ func updateRunningPlan(ctx context.Context, group selectedGroup) error {
 	if running == nil || running.Site.Source.Equal(group.cluster) || running.Site.Target.Equal(group.cluster) {
 		return nil
 	}
-	step := core.Step{Action: core.ActionResume}
-	if running.Paused {
-		step.Action = core.ActionPause
-	}
-	_, err = client.RunStep(ctx, group.site.Name, step, nil)
+	_, err = client.RunStep(ctx, group.site.Name, core.Step{Action: getIdempotentAction(running)}, nil)
 	return err
+}
+
+// getIdempotentAction returns an action that changes only the plan. After a cancel, any other one would register the
+// source again.
+func getIdempotentAction(running *core.Orchestration) core.Action {
+	switch last := running.GetLastEffectiveStep(); {
+	case running.Running == nil && last != nil && last.Step.Action == core.ActionCancel &&
+		last.Outcome == core.OutcomeDone && running.Transition.To.Mode == replication.ModeStandalone:
+		return core.ActionCancel
+	case running.Paused:
+		return core.ActionPause
+	}
+	return core.ActionResume
 }
 
 func (r memberReport) print(writer io.Writer, isChange bool) error {

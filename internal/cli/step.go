@@ -138,6 +138,9 @@ func (o *planOptions) submitStep(
 	if o.rollout != nil && err == nil {
 		err = describeRollout(results)
 	}
+	if step.Action == core.ActionCancel && err == nil {
+		err = checkRegistrationsEnded(command.Context(), sites, dial)
+	}
 	if o.asJSON && len(results) > 0 {
 		return errors.Join(err, printIndentedJSON(command.OutOrStdout(), results))
 	}

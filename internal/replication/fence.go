@@ -31,8 +31,8 @@ func GetFence(from, to *Status) *Command {
 // Witness remembers how far one cluster has come as a primary, in a process that cannot store that.
 type Witness struct{ watermark Watermark }
 
-// ObserveStatus returns the command that fences a standalone primary which has restarted without a change that an
-// earlier status showed, or else nil. status may be that of a lagging node, but not of one that is recovering.
+// ObserveStatus returns the command that fences an async or standalone primary which has restarted without a change
+// that an earlier status showed, or else nil. status may be that of a lagging node, but not of one that is recovering.
 func (w *Witness) ObserveStatus(status *Status) *Command {
 	control, seen := &status.Control, w.watermark
 	if !control.ClaimsAuthority(status.Cluster) {
@@ -44,12 +44,16 @@ func (w *Witness) ObserveStatus(status *Status) *Command {
 	}
 	// Each restart begins a branch with a later id. A lagging node may show an earlier restart.
 	hasRestarted := control.Lineage.GetCurrent().ID > seen.Branch
+	if hasRestarted && control.IsUsable() && control.Configuration.Mode == ModeAsync {
+		// It was verified or overridden. After a revert of the whole site, that history may reuse the epoch of seen.
+		seen = Watermark{Keyspace: control.Link.Keyspace, Epoch: control.Configuration.Epoch}
+	}
 	if !hasRestarted || !seen.IsMissedBy(status) {
 		w.watermark = seen.RaiseTo(status)
 		return nil
 	}
-	if control.Configuration.Mode != ModeStandalone {
-		return nil // It waits for the orchestrator or its standby.
+	if control.Configuration.Mode == ModeSync {
+		return nil // Its standby holds every visible change. An async one may be behind the witness.
 	}
 	return &Command{Fence: control.NewFence()}
 }

@@ -87,10 +87,17 @@ func TestWitnessFencesOnlyARestartThatHasLostChanges(t *testing.T) {
 		"lagging in the last restart":   {newStatus(1, 1000, 10, false), false},
 		"overridden":                    {newStatus(2, 2000, 12, true), false},
 	} {
-		var witness replication.Witness
-		witness.ObserveStatus(newStatus(1, 1000, 10, true))
-		if fence := witness.ObserveStatus(test.status); (fence != nil) != test.isFenced {
-			t.Errorf("%s: the fence is %+v, expected one: %t", name, fence, test.isFenced)
+		for _, mode := range []replication.Mode{
+			replication.ModeStandalone, replication.ModeAsync, replication.ModeSync,
+		} {
+			var witness replication.Witness
+			witness.ObserveStatus(newStatus(1, 1000, 10, true))
+			test.status.Control.Configuration.Mode = mode
+			isFenced := test.isFenced && (mode == replication.ModeStandalone ||
+				mode == replication.ModeAsync && test.status.Control.IsUnverified())
+			if fence := witness.ObserveStatus(test.status); (fence != nil) != isFenced {
+				t.Errorf("%s, %s: the fence is %+v, expected one: %t", name, mode, fence, isFenced)
+			}
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package core
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,4 +84,33 @@ func TestOldDisksOfADroppedSourceAreFenced(t *testing.T) {
 	if control := s.source.control; control.Phase != replication.PhaseFenced || control.LaterEpoch != 4 {
 		t.Errorf("the source is %s with later epoch %d, expected fenced with 4", control.Phase, control.LaterEpoch)
 	}
+}
+
+func TestStatusWithoutASourceDescribesALoss(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("run --retire")
+	s.dropSource(t)
+	s.runFor(5 * time.Second)
+	expectAlerts := func(view OrchestratorView, expected string) {
+		t.Helper()
+		site, views := s.Site, s.views
+		site.Source, site.Bridges, views[RoleSource] = plan.Cluster{}, nil, nil
+		if alerts := fmt.Sprint(DescribeSite(site, s.plan.Settings, views, view).Alerts); !strings.Contains(alerts,
+			expected) {
+			t.Errorf("the alerts are %s, expected %q", alerts, expected)
+		}
+	}
+	expectAlerts(s.getOrchestratorView(), "[]")
+
+	s.target.restartQuorum(len(s.target.log) - 100)
+	s.runFor(time.Second)
+	s.target.control.Link.State = replication.LinkNone // Unlike the fake, a node breaks only a link that exists.
+	s.pollNodes(s.now, 0, true)
+	expectAlerts(s.getOrchestratorView(), "lacks changes that were acknowledged up to revision")
+	expectAlerts(OrchestratorView{HasLeader: true}, "because it lacks acknowledged writes start the nodes on their "+
+		"latest disks; or use a plan with the source and the bridges, and run cutover recover --primary new")
+
+	s.target.eraseDisks()
+	s.runFor(time.Second)
+	expectAlerts(s.getOrchestratorView(), "cluster new has lost the keyspace check --data-dir")
 }

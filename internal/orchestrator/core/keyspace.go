@@ -82,9 +82,13 @@ func (f *observedSite) checkCopyExists() *refusal {
 	if cmp.Or(f.record.Keyspace, f.record.EarlierKeyspace) == 0 || !isEmpty(f.primary) || !lacksStandby {
 		return nil
 	}
+	var standbyNote string
+	if f.site.HasSource() {
+		standbyNote = fmt.Sprintf(", and cluster %s shows no copy", f.standby.Name)
+	}
 	return refuseTemporarily(fmt.Sprintf("check --data-dir of the nodes of cluster %s, or run cutover restore",
 		f.primary.Name),
-		"cluster %s has lost the keyspace, and cluster %s shows no copy", f.primary.Name, f.standby.Name)
+		"cluster %s has lost the keyspace%s", f.primary.Name, standbyNote)
 }
 
 // isRecreated reports whether the source holds another keyspace than the record's, and the target is empty.

@@ -31,9 +31,13 @@ func (f *observedSite) checkProof() *refusal {
 		next := fmt.Sprintf("bring back cluster %s; or %s, which continues without the writes that only %s holds%s",
 			other.Name, f.formatRecoverCommand(cluster), other.Name, cluster.describeLockDelay())
 		switch {
-		case other.isHealthy() && f.needsReconciliation() && !other.latest.Control.HoldsCopy() &&
-			cluster.isFencedStandalonePrimary():
-			return refuseTemporarily("start the nodes on their latest disks; or "+f.describeOverride(cluster),
+		case (other.isHealthy() || !f.site.HasSource()) && f.needsReconciliation() &&
+			!other.latest.Control.HoldsCopy() && cluster.isFencedStandalonePrimary():
+			next = "start the nodes on their latest disks; or "
+			if !f.site.HasSource() && f.record.Keyspace == 0 {
+				next += droppedSourceRemedy + ", and run "
+			}
+			return refuseTemporarily(next+f.describeOverride(cluster),
 				"cluster %s was fenced, because it lacks acknowledged writes", cluster.Name)
 		case other.isHealthy():
 			isPrimaryLost := !f.needsReconciliation() && !f.dependsOnBothClusters() && other == f.primary &&

@@ -48,7 +48,8 @@ func (f *observedSite) isSolePrimary(cluster *observedCluster, status *replicati
 	isOtherNewer := other.getEpoch() > own.Epoch && other.getPhase() == replication.PhaseReady &&
 		!f.isForeign(other, other.latest) &&
 		(!other.latest.Control.IsUnverified() || own.Mode == replication.ModeStandalone)
-	return status.Control.IsPrimary(cluster.Name) && own.Mode != replication.ModeSync && !isOtherNewer &&
+	isPrimary := status.Control.IsPrimary(cluster.Name) || cluster == f.source && f.isUnmigratedSource(status)
+	return isPrimary && own.Mode != replication.ModeSync && !isOtherNewer &&
 		(own.Epoch >= f.record.Transition.To.Epoch || f.isExpectedPrimary(cluster, status))
 }
 

@@ -34,6 +34,16 @@ func (t *tick) getDueRegistration() (registration replication.Registration, isDu
 	return registration, !control.IsRegistered() && t.target.isHealthy()
 }
 
+// isUnmigratedSource reports whether the source, which reported status, the log and a target without a quorum all
+// show that no migration has begun. A seed is on most of the target's disks, so its missing members need not answer.
+func (f *observedSite) isUnmigratedSource(status *replication.Status) bool {
+	control := &status.Control
+	vacantCount := f.target.countNodes(func(node *replication.Status) bool { return node.Control.IsVacant() })
+	return control.IsRegistered() && control.ClaimsAuthority(f.source.Name) && f.isStandalone() &&
+		control.Configuration == f.record.Transition.To && !f.target.hasQuorum() &&
+		vacantCount == len(f.target.recent) && vacantCount >= f.target.getQuorumSize()
+}
+
 // isCancelled reports whether the latest step that was not refused is a cancel, after which the orchestrator may be
 // stopped.
 func (s SiteState) isCancelled() bool {

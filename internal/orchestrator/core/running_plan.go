@@ -152,7 +152,7 @@ func (s State) replaceRenamedSites(site *SiteState, replacesPlan bool) (next Sta
 				successor.HasPendingBake, successor.PendingBakeBaseline = other.Record.HasPendingBake,
 					other.Record.PendingBakeBaseline
 			}
-			site.Record = successor
+			site.Record, site.Watermark = successor, other.Watermark
 		}
 		other.Record, other.IsInactive = other.Record.newSuccessor(), true
 		site.Paused, other.Paused = site.Paused || other.Paused, false

@@ -154,6 +154,12 @@ type Orchestration struct {
 	BeforeRefusal *Progress `json:"before_refusal,omitempty"`
 }
 
+// describesClustersOf reports whether the running plan names the clusters of site, which may omit a retired source.
+func (o *Orchestration) describesClustersOf(site plan.Site) bool {
+	site, _ = SiteState{Site: o.Site, Record: o.Record}.restoreSource(site)
+	return o.Site.Source.Name == site.Source.Name && o.Site.Target.Name == site.Target.Name
+}
+
 // GetLastEffectiveStep returns the latest finished step that was not refused, or nil.
 func (o *Orchestration) GetLastEffectiveStep() *Progress {
 	if o.Finished != nil && o.Finished.Outcome == OutcomeRefused {
@@ -217,8 +223,7 @@ func newObservedStatus(
 ) *observedStatus {
 	f := &observedStatus{orchestrator: orchestrator, givenPlan: plan.SitePlan{Site: site, Settings: settings}}
 	var record Record
-	if running := orchestrator.Orchestration; running != nil && running.Site.Source.Name == site.Source.Name &&
-		running.Site.Target.Name == site.Target.Name {
+	if running := orchestrator.Orchestration; running != nil && running.describesClustersOf(site) {
 		record, settings = running.Record, running.Settings
 		if running.Site.Name != site.Name && newObservedSite(site, settings, record, observation).isRecreated() {
 			record = Record{}

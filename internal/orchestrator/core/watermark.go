@@ -31,6 +31,11 @@ func (s State) applyWatermark(entry SiteWatermark) State {
 // and a reconciled epoch may follow one that the log lacks.
 func (s SiteState) getWatermarkAfter(decision Decision) Watermark {
 	next := decision.Record
+	// A record without an epoch has replaced another, as after a rename. The watermark holds while its epoch lasts.
+	if epoch := next.Transition.To.Epoch; s.Record.Transition.To.Epoch == 0 &&
+		(epoch == 0 || epoch == s.Watermark.Epoch && next.Keyspace == s.Watermark.Keyspace) {
+		return s.Watermark
+	}
 	mayLoseHistory := decision.Kind == DecisionReconcile || next.Transition.LongestTTL > 0
 	if mayLoseHistory && next.Transition != s.Record.Transition || next.Keyspace != s.Watermark.Keyspace {
 		return Watermark{Keyspace: next.Keyspace, Epoch: next.Transition.To.Epoch}
