@@ -46,6 +46,9 @@ type Status struct {
 	MissingMembers []string `field:"33" json:"missing_members,omitempty"`
 	// NeedsRestore means that this node cannot join, because most data directories are copies, empty or corrupt.
 	NeedsRestore bool `field:"34" json:"needs_restore,omitempty"`
+	// WasVacantAtStart means that the checkpoint with which the process started has no keyspace. Until the node has
+	// joined, Control is empty in any case. A build of feature version 4 reports false.
+	WasVacantAtStart bool `field:"37" json:"-"`
 	// IsLagging means that the node is catching up from more than a second behind its cluster, or that its network
 	// delays its data.
 	IsLagging bool `field:"59" json:"is_lagging,omitempty"`

@@ -61,6 +61,8 @@ type Node struct {
 	format codec.Format
 	raft   *consensus.Node
 	hub    *watch.Hub
+	// wasVacantAtStart is that of replication.Status.
+	wasVacantAtStart bool
 
 	// mutex guards machine and serializes the publication of views.
 	mutex   sync.Mutex
@@ -153,6 +155,7 @@ func Open(config Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
+	n.wasVacantAtStart = isCheckpointVacant(config.Disk, n.raft.GetCheckpointRoot())
 	return n, nil
 }
 

@@ -268,6 +268,16 @@ func (n *Node) takeStagedSeed(seedID replication.SeedID) (*state.Machine, error)
 	return nil, consensus.ErrCheckpointRequired
 }
 
+// isCheckpointVacant reports whether root is absent, or readable and without a keyspace. A node stages a seed only once
+// its checkpoint shows that seed.
+func isCheckpointVacant(diskStore *disk.Store, root disk.Root) bool {
+	if len(root.Data) == 0 {
+		return true
+	}
+	header, err := checkpoint.ReadHeader(diskStore, root)
+	return err == nil && header.Control.IsVacant()
+}
+
 // loadStagedRoot returns seed id 0 if no seed is staged.
 func loadStagedRoot(diskStore *disk.Store) (disk.Root, replication.SeedID, error) {
 	root, found, err := diskStore.LoadRoot(stagedRootName)

@@ -24,3 +24,27 @@ func TestBridgeThatSendsNoChunkLosesItsClaim(t *testing.T) {
 		return claimNode("cut off") && claimNode("healthy")
 	})
 }
+
+func TestWaitingNodeReportsWhetherItsDiskWasVacant(t *testing.T) {
+	s := startSite(t)
+	isMostlyVacant := func() bool {
+		vacantCount := 0
+		for index := range s.target.nodes {
+			s.target.stopAll()
+			s.target.startNode(index)
+			if s.target.getStatus(index).WasVacantAtStart {
+				vacantCount++
+			}
+		}
+		s.target.stopAll()
+		return vacantCount > len(s.target.nodes)/2
+	}
+	if !isMostlyVacant() {
+		t.Error("most nodes of an unused target report a keyspace")
+	}
+	s.target.startAll()
+	s.seed()
+	if isMostlyVacant() {
+		t.Error("most nodes of a seeded target report no keyspace")
+	}
+}

@@ -15,7 +15,7 @@ func (n *Node) GetStatus(_ context.Context, request *replication.StatusRequest) 
 	status := &replication.Status{
 		Node: n.config.Name, Version: n.format.String(), BuildVersion: version.Current, Instance: n.GetInstance(),
 		Leader: raft.Leader, IsLeader: raft.IsLeader, Term: raft.Term, Recovering: raft.Recovering,
-		IsLagging:  raft.IsLagging || raft.IsDegraded,
+		WasVacantAtStart: n.wasVacantAtStart, IsLagging: raft.IsLagging || raft.IsDegraded,
 		Membership: n.GetMembership(), MissingMembers: raft.Wait.MissingMembers, NeedsRestore: raft.Wait.NeedsRestore,
 		KeyCount: stats.KeyCount, LeaseCount: int64(v.LeaseCount), DataBytes: stats.LiveBytes + stats.HistoryBytes,
 		FreeDiskBytes: n.config.Disk.GetFreeBytes(), IsDiskFull: n.config.Disk.IsFull(),

@@ -38,7 +38,9 @@ func (t *tick) getDueRegistration() (registration replication.Registration, isDu
 // show that no migration has begun. A seed is on most of the target's disks, so its missing members need not answer.
 func (f *observedSite) isUnmigratedSource(status *replication.Status) bool {
 	control := &status.Control
-	vacantCount := f.target.countNodes(func(node *replication.Status) bool { return node.Control.IsVacant() })
+	vacantCount := f.target.countNodes(func(node *replication.Status) bool {
+		return node.WasVacantAtStart && node.Control.IsVacant()
+	})
 	return control.IsRegistered() && control.ClaimsAuthority(f.source.Name) && f.isStandalone() &&
 		control.Configuration == f.record.Transition.To && !f.target.hasQuorum() &&
 		vacantCount == len(f.target.recent) && vacantCount >= f.target.getQuorumSize()

@@ -35,9 +35,7 @@ func TestRestartedOrchestratorNeedsOnlyAnEmptyMajorityOfAnUnusedTarget(t *testin
 			s.target.deadNodeCount, s.views = test.deadNodeCount, Observation{}
 			s.target.modifyStatus = func(status *replication.Status) {
 				status.Recovering, status.IsLeader, status.Leader = true, false, ""
-				if test.isOneNodeSeeded && status.Node == "n2" {
-					status.Control.Phase = replication.PhaseReady
-				}
+				status.WasVacantAtStart = !test.isOneNodeSeeded || status.Node != "n2"
 			}
 			s.restoreLog(s.state)
 			s.runFor(5 * time.Second)
