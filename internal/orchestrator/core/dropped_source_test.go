@@ -108,7 +108,7 @@ func TestStatusWithoutASourceDescribesALoss(t *testing.T) {
 	s.pollNodes(s.now, 0, true)
 	expectAlerts(s.getOrchestratorView(), "lacks changes that were acknowledged up to revision")
 	expectAlerts(OrchestratorView{HasLeader: true}, "because it lacks acknowledged writes start the nodes on their "+
-		"latest disks; or use a plan with the source and the bridges, and run cutover recover --primary new")
+		"latest disks; or use a plan with the source and the bridges, with which cutover status")
 
 	s.target.eraseDisks()
 	s.runFor(time.Second)

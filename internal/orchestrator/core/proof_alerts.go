@@ -33,11 +33,11 @@ func (f *observedSite) checkProof() *refusal {
 		switch {
 		case (other.isHealthy() || !f.site.HasSource()) && f.needsReconciliation() &&
 			!other.latest.Control.HoldsCopy() && cluster.isFencedStandalonePrimary():
-			next = "start the nodes on their latest disks; or "
+			override := f.describeOverride(cluster)
 			if !f.site.HasSource() && f.record.Keyspace == 0 {
-				next += droppedSourceRemedy + ", and run "
+				override = droppedSourceRemedy + ", with which cutover status names the override"
 			}
-			return refuseTemporarily(next+f.describeOverride(cluster),
+			return refuseTemporarily("start the nodes on their latest disks; or "+override,
 				"cluster %s was fenced, because it lacks acknowledged writes", cluster.Name)
 		case other.isHealthy():
 			isPrimaryLost := !f.needsReconciliation() && !f.dependsOnBothClusters() && other == f.primary &&
