@@ -4,6 +4,6 @@
 
 **Cause.** `checkTargetIsNotRetired` took any fence with a later epoch for the retire of a migration in the other direction.
 
-**Fix.** Not if the target's link lists this plan's source first.
+**Fix.** Not if the target's link lists this plan's source first, and that source answers with a copy.
 
 **Test.** `simulation` TestMigrationKeepsItsPromises, seed 1623.

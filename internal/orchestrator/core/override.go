@@ -40,7 +40,8 @@ func (f *observedSite) checkTargetIsNotRetired() *refusal {
 	isOtherSource := f.source.latest.Control.HoldsCopy() &&
 		control.Link.CheckMember(f.source.Name, f.source.getInstance()) != nil
 	// A restore also fences with a later epoch. The link lists the source of its migration first.
-	wasTarget := len(control.Link.Members) > 0 && control.Link.Members[RoleSource].Name == f.source.Name
+	wasTarget := f.source.latest.Control.HoldsCopy() && len(control.Link.Members) > 0 &&
+		control.Link.Members[RoleSource].Name == f.source.Name
 	isRetiredStandby := control.LaterEpoch > f.target.getEpoch() && !wasTarget
 	if control.Configuration.Mode != replication.ModeSync && !isOtherSource && !isRetiredStandby {
 		return nil
