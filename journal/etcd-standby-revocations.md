@@ -49,6 +49,21 @@ up to the current term's proof count. A later revocation is a client's, or an ex
 While the target works, `rollback all` no longer forces a takeover onto a source with such an obstacle. The source is
 detached instead, and no client notices.
 
+Nor is a lost target given up while the source cannot apply the takeover (`BlocksTakeover`). The writes wait either way, and
+without a decision a target that returns can still be detached. An obstacle that appears after the decision still excludes that.
+
+## Revocations that have been compacted
+
+| Option | Result |
+|---|---|
+| Skip them | The first version. A lock got a second holder. |
+| Wait for a fixed time | etcd allows a TTL of 285 years. |
+| **Refuse, until a reserved key says that they have been outlasted** | Built. The key's `mod_revision` covers every earlier revision. |
+
+A takeover puts that key before its own compaction, and compacts at exactly that revision, so a repeated attempt passes. After any
+other compaction the operator waits for the longest TTL and puts it, as `status` says. The takeover's transaction deletes it.
+As with the wait, only the revisions up to the proof count.
+
 ## A misplaced replay
 
 | Option | Result |
@@ -70,10 +85,11 @@ transaction otherwise stops the cursor, by storing a negative revision. A bridge
   that is about as long as the pause. A client's late revocation can have any TTL, and counts if it coincides with an
   election of the source or a restart of the orchestrator. The simulation's deadline allows for such a wait.
 - If the standby's leader is paused between a rollback's preparation and its seal, the rollback is forced and waits as above.
+- If the source has compacted any stray revision from before the proof, even a harmless one, a takeover needs the operator.
 - Without a fault, a handover makes two or three more reads, and a takeover one.
 
 ## Evidence
 
-The simulation pauses the standby's leader 827 times in its 720 seeds, and reverts 29 replays. It does not pause a cluster whose
-handover has been decided, or compact a stray revocation. Random seeds caught too few of the mutations in time, so scripts in
+The simulation paused the standby's leader 827 times in its 720 seeds, and reverted 29 replays. It does not pause a cluster whose
+handover has been decided. Random seeds caught too few of the mutations in time, so scripts in
 `paused_leader_test.go` reach each rule directly.

@@ -71,6 +71,8 @@ type AdapterStatus struct {
 	HasSpaceAlarm bool `field:"22" json:"has_space_alarm,omitempty"`
 	// Obstacle says what would delay this cluster, as a standby, from becoming the primary, or is empty.
 	Obstacle string `field:"10" json:"obstacle,omitempty"`
+	// BlocksTakeover is true if a forced rollback to this cluster cannot be applied while Obstacle lasts.
+	BlocksTakeover bool `field:"23" json:"blocks_takeover,omitempty"`
 }
 
 // Finding is the result of one check of an inspection.

@@ -14,8 +14,8 @@ revision has ended. `rollback all` no longer forces such a takeover while the ta
 **What remains** is a pause of the primary's own leader, as without a migration. `TestResumedLeaderRevokesRenewedLeasesOnPlainEtcd` shows it. The audit
 used to excuse the pause of any member of either cluster, and now excuses only that.
 
-**Open:** if the source compacts a stray revocation by itself, and the target is lost before the detach, the takeover does not wait. The lease's TTL is then stored nowhere, so no wait is
-long enough. Only refusing the takeover would be safe, which was not built: a takeover cannot tell such a revision from any other that has been compacted, its own included. `TestTakeoverOutlastsALeaseWhoseRevocationIsCompacted` expects the failure. A misplaced replay stays in the same case.
+**A compacted revocation** got no wait at first, because the lease's TTL is then stored nowhere. The takeover is now refused until the operator has waited:
+`TestTakeoverIsRefusedAfterACompactedRevocation`. A misplaced replay that the source has compacted still stays, unless it precedes the proof and so causes that refusal.
 
 **Tests.** `TestHandoverWaitsOnlyForAMemberThatMayHaveLed` and `TestTakeoverOutlastsALeaseThatTheSourceHasRevoked` in `test/etcdmirror` (`external`),
 `TestRollbackIsNotForcedOntoASourceWithAnObstacle`, and the simulation's paused leaders with their mutations.
@@ -26,7 +26,6 @@ long enough. Only refusing the takeover would be safe, which was not built: a ta
 |---|---|
 | A source with `--listen-client-http-urls` has no `/metrics` at its client address. It could be promoted, and never rolled back. | The inspection refuses a member of either cluster that does not show its proposals: `TestMemberWithoutProposalMetricsIsRefused`. |
 | A paused leader whose client address refused connections, as behind kube-proxy, counted as stopped. A lock got a second holder. | An open peer address now refutes that: `TestMemberIsStoppedOnlyIfItsPeerAddressIsClosedToo`. It stays open if the orchestrator cannot reach that address either. Requiring a refusal there would block every recovery behind a firewall that drops those packets. |
-| If the machine of the source's leader is lost during the drain of a rollback, revocations wait until that member is removed. | Open. It needs the cancellation of a decided rollback. |
+| If the machine of the source's leader is lost during the drain of a rollback, revocations wait until that member is removed. | Open. It needs the cancellation of a decided rollback. The alert `takeover_blocked` now names the member. |
+| A stall of the target decided a forced rollback that waited for a lost member, and excluded every later detach. | It is not decided while it cannot be applied: `TestBlockedTakeoverIsNotDecided`. |
 | The revert of a misplaced delete gives the key a new create revision, which reorders a lock's queue. | Open. Keeping the delete would apply half of a transaction. |
-
-**The next attempt** at the compacted revocation should store, in a reserved key, the revision through which a takeover has scanned before its own compaction. Any other compacted revision could then refuse the takeover.

@@ -288,8 +288,8 @@ func (s *simulation) injectFault() {
 	case 11:
 		s.injectStrayWrite(side)
 	case 12:
-		// etcd's automatic compaction ignores the mirror. A takeover cannot find the revocations that it has removed.
-		if !cluster.formerLeader.hasRevoked && cluster.compactHistory(cluster.getRevision()) == nil {
+		// etcd's automatic compaction ignores the mirror.
+		if cluster.compactHistory(cluster.getRevision()) == nil {
 			cluster.automaticCompaction = cluster.compaction
 		}
 	case 13, 14:
@@ -337,6 +337,7 @@ func (s *simulation) finishMigration() {
 	}
 	var takeoverWait time.Duration
 	for handoverCount := 0; s.ctx.Err() == nil; s.sleep(s.drawDuration(400 * time.Millisecond)) {
+		deadline += s.outlastCompactedRevocations()
 		takeoverWait = max(takeoverWait, s.getTakeoverWait())
 		switch {
 		case s.now > deadline+takeoverWait:

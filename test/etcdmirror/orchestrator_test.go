@@ -123,7 +123,7 @@ func (l *leader) getObservation() (observation core.Observation) {
 			}
 		}
 		status, cluster := l.monitor.DescribeWithGateways(side, gateways), l.clusters[side]
-		status.Adapter.Obstacle = l.director.GetObstacle(side)
+		status.Adapter.Obstacle, status.Adapter.BlocksTakeover = l.director.GetObstacle(side)
 		view := core.NodeView{Status: &status, Age: l.now - l.contactTimes[side]}
 		status.Node = "member"
 		if l.now >= cluster.leaderlessUntil {

@@ -4,12 +4,15 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -18,8 +21,6 @@ type formerLeader struct {
 	pausedUntil time.Duration
 	// queuedCount is the number of revocations that it has yet to propose.
 	queuedCount int
-	// hasRevoked is true once one has taken a revision.
-	hasRevoked bool
 }
 
 func (c connection) ListMembers(ctx context.Context) ([]string, error) {
@@ -55,10 +56,8 @@ func (s *simulation) pauseStandbyLeader(duration time.Duration) {
 		cluster.formerLeader.queuedCount++
 		s.schedule(duration+s.drawDuration(3*time.Second), func() {
 			if cluster.model == paused {
-				revision := cluster.getRevision()
 				_ = cluster.revokeLease(leaseID)
 				cluster.formerLeader.queuedCount--
-				cluster.formerLeader.hasRevoked = cluster.formerLeader.hasRevoked || cluster.getRevision() > revision
 			}
 		})
 	}
@@ -85,7 +84,6 @@ func (m *model) findMisplacedReplay(side protocol.Side) int64 {
 // removed what preceded that.
 func (s *simulation) checkTakeover(side protocol.Side) {
 	cluster := &s.clusters[side]
-	cluster.formerLeader.hasRevoked = false
 	revision := cluster.findMisplacedReplay(side)
 	if revision == 0 || cluster.automaticCompaction >= revision {
 		return
@@ -159,6 +157,65 @@ func TestRevocationOnTheSourceEndsNoLiveLease(t *testing.T) {
 	}
 }
 
+// outlastCompactedRevocations follows the alert of a takeover that a compaction blocks. It returns the time spent.
+func (s *simulation) outlastCompactedRevocations() time.Duration {
+	state := s.clusters[protocol.Source].getState(protocol.Source)
+	if !state.HasStrayRevision() || !slices.ContainsFunc(s.getSiteStatus().Alerts, func(alert core.Alert) bool {
+		return alert.Kind == core.AlertTakeoverBlocked && strings.Contains(alert.Message, "etcdctl put")
+	}) {
+		return 0
+	}
+	s.sleep(longTTL * time.Second)
+	_, _ = s.executeTxn(protocol.Source, protocol.NewOutlastedRequest(state.Epoch))
+	return longTTL * time.Second
+}
+
+func TestTakeoverAfterACompactedRevocationAwaitsTheOperator(t *testing.T) {
+	for _, isDecided := range []bool{false, true} {
+		runScript(t, func(r scriptedRun) {
+			r.runSteps(seedStep, promoteStep)
+			r.holdLease(10*time.Second, func(leaseID int64) {
+				source := r.clusters[protocol.Source]
+				r.startElection(protocol.Source, r.latency)
+				_ = source.revokeLease(leaseID)
+				_ = source.compactHistory(source.getRevision())
+				r.abandonCluster(protocol.Target, true)
+				if isDecided {
+					r.decideRecovery(replication.ForcedRollback)
+				}
+			})
+			if r.outlastCompactedRevocations() == 0 {
+				r.reportFailure("no progress: no alert names the remedy in %+v", r.getSiteStatus())
+			}
+			r.sleep(3 * time.Second)
+			r.putKey("key", "value", 0)
+		})
+	}
+}
+
+// The first attempt compacts, and the second has only a proof from after that.
+func TestTakeoverIsRepeatedAfterItsOwnCompaction(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep, promoteStep)
+		r.putKey("key", "initial", 0)
+		source, replay := r.clusters[protocol.Source], r.buildUnsentReplay()
+		r.injectStrayWrite(protocol.Source)
+		_, _ = r.executeTxn(protocol.Source, replay)
+		r.abandonCluster(protocol.Target, true)
+		for end := r.now + 3*time.Second; source.compaction == 0 && r.now < end; {
+			r.sleep(r.latency / 16)
+		}
+		if source.compaction == 0 || source.getState(protocol.Source).IsPrimary() {
+			r.reportFailure("the takeover is not between its compaction and its transaction")
+		}
+		r.leader.stop()
+		r.startElection(protocol.Source, time.Second)
+		r.processes[len(r.processes)-1].restart()
+		r.sleep(10 * time.Second)
+		r.requireValue("key", "initial")
+	})
+}
+
 func TestTakeoverDoesNotWaitForAClientsLateRevocation(t *testing.T) {
 	runScript(t, func(r scriptedRun) {
 		r.runSteps(seedStep, promoteStep)
@@ -228,22 +285,10 @@ func TestTakeoverRevertsAReplayThatFollowsItsCheck(t *testing.T) {
 	runScript(t, func(r scriptedRun) {
 		r.runSteps(seedStep, promoteStep)
 		r.putKey("key", "initial", 0)
-		r.cutProcesses(r.bridges, protocol.Source, r.now+time.Minute)
-		r.sleep(2 * r.latency)
-		source, target := r.clusters[protocol.Source], r.clusters[protocol.Target]
-		_, _ = r.executeTxn(protocol.Target, newTxn(newPut("key", "unacknowledged", 0)))
-		mirror, err := protocol.NewMirror(target.getState(protocol.Target), source.getState(protocol.Source))
-		if err == nil {
-			revisions, _ := target.readRevisions(mirror.GetPosition(), 1)
-			err = mirror.Add(revisions[0], nil)
-		}
-		if err != nil {
-			r.reportFailure("the replay cannot be built: %v", err)
-			return
-		}
+		replay := r.buildUnsentReplay()
 		r.leader.onWrite = func(deliver func()) {
 			r.injectStrayWrite(protocol.Source)
-			_, _ = r.executeTxn(protocol.Source, mirror.TakeBatch(0)[0].Transaction)
+			_, _ = r.executeTxn(protocol.Source, replay)
 			deliver()
 		}
 		r.abandonCluster(protocol.Target, true)
@@ -253,4 +298,22 @@ func TestTakeoverRevertsAReplayThatFollowsItsCheck(t *testing.T) {
 			r.reportFailure("the takeover has met %d misplaced replays, expected 1", r.stepCounts["reverted replay"])
 		}
 	})
+}
+
+// buildUnsentReplay cuts off the bridges, puts "key" on the target, and returns the replay of that.
+func (r scriptedRun) buildUnsentReplay() *pb.TxnRequest {
+	r.cutProcesses(r.bridges, protocol.Source, r.now+time.Minute)
+	r.sleep(2 * r.latency)
+	source, target := r.clusters[protocol.Source], r.clusters[protocol.Target]
+	_, _ = r.executeTxn(protocol.Target, newTxn(newPut("key", "unacknowledged", 0)))
+	mirror, err := protocol.NewMirror(target.getState(protocol.Target), source.getState(protocol.Source))
+	if err == nil {
+		revisions, _ := target.readRevisions(mirror.GetPosition(), 1)
+		err = mirror.Add(revisions[0], nil)
+	}
+	if err != nil {
+		r.reportFailure("the replay cannot be built: %v", err)
+		return &pb.TxnRequest{}
+	}
+	return mirror.TakeBatch(0)[0].Transaction
 }

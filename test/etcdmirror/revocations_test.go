@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os/exec"
 	"strings"
 	"syscall"
 	"testing"
@@ -129,34 +130,48 @@ func TestHandoverWaitsOnlyForAMemberThatMayHaveLed(t *testing.T) {
 	s.runTransition(replication.ForcedRollback, protocol.Source, replication.ModeAsync)
 }
 
-// measureTakeover returns the time from the grant of a lease until the source, which has revoked it, is the primary.
-func measureTakeover(t *testing.T, ttl time.Duration, shouldCompact bool) time.Duration {
+// revokeOnSource grants a lease and revokes it on the source, which is the standby. It returns the grant's start.
+func revokeOnSource(t *testing.T, ttl time.Duration) (*realSite, time.Time) {
 	s, _ := startMirroredSite(t, 1)
 	s.handOver()
-	start, source := time.Now(), s.clusters[protocol.Source].direct
+	start := time.Now()
 	lease := s.grantLease(protocol.Lease{TTL: int64(ttl.Seconds())})
-	revoked, err := source.Revoke(t.Context(), clientv3.LeaseID(lease.ID))
-	if err == nil && shouldCompact {
-		_, err = source.Compact(t.Context(), revoked.Header.Revision)
-	}
+	_, err := s.clusters[protocol.Source].direct.Revoke(t.Context(), clientv3.LeaseID(lease.ID))
 	testsupport.RequireNoError(t, err)
 	s.director = &etcd.Director{Site: s.director.Site} // It cannot tell this revocation from a former leader's.
-	s.runTransition(replication.ForcedRollback, protocol.Source, replication.ModeAsync)
-	return time.Since(start)
+	return s, start
 }
 
 func TestTakeoverOutlastsALeaseThatTheSourceHasRevoked(t *testing.T) {
 	const ttl = 5 * time.Second
-	if elapsed := measureTakeover(t, ttl, false); elapsed < ttl {
+	s, start := revokeOnSource(t, ttl)
+	s.runTransition(replication.ForcedRollback, protocol.Source, replication.ModeAsync)
+	if elapsed := time.Since(start); elapsed < ttl {
 		t.Errorf("the source serves without the lease %v after its grant, expected at least %v", elapsed, ttl)
 	}
 }
 
-func TestTakeoverOutlastsALeaseWhoseRevocationIsCompacted(t *testing.T) {
-	const ttl = 20 * time.Second
-	elapsed := measureTakeover(t, ttl, true)
-	testsupport.ExpectFailure(t, "bug-paused-standby-revokes-live-leases", elapsed < ttl,
-		"the source serves without the lease %v after its grant, expected at least %v", elapsed, ttl)
+func TestTakeoverIsRefusedAfterACompactedRevocation(t *testing.T) {
+	s, _ := revokeOnSource(t, 20*time.Second)
+	source := s.clusters[protocol.Source]
+	_, err := source.direct.Compact(t.Context(), s.readState(protocol.Source).Revision)
+	testsupport.RequireNoError(t, err)
+
+	err = s.director.Execute(t.Context(), protocol.Source,
+		s.newTransition(replication.ForcedRollback, protocol.Source, replication.ModeAsync))
+	_, arguments, hasRemedy := strings.Cut(fmt.Sprint(err), "etcdctl put ")
+	if !hasRemedy || s.readState(protocol.Source).IsPrimary() {
+		t.Fatalf("the takeover returned %v, expected a refusal with a remedy", err)
+	}
+
+	key, err := exec.CommandContext(t.Context(), "bash", "-c", "printf %s "+arguments).Output()
+	testsupport.RequireNoError(t, err)
+	_, err = source.direct.Put(t.Context(), string(key), "")
+	testsupport.RequireNoError(t, err)
+	s.runTransition(replication.ForcedRollback, protocol.Source, replication.ModeAsync)
+	if response, err := source.direct.Get(t.Context(), string(key)); err != nil || response.Count != 0 {
+		t.Errorf("the read of %q returned %v and error %v, expected no key", key, response, err)
+	}
 }
 
 func TestTakeoverRevertsAMisplacedReplay(t *testing.T) {

@@ -138,7 +138,7 @@ func (a *Adapter) GetView(side protocol.Side) (view cluster.View) {
 	var shared replication.Status
 	if a.monitor != nil {
 		shared = a.describeCluster(side)
-		shared.Adapter.Obstacle = a.director.GetObstacle(side)
+		shared.Adapter.Obstacle, shared.Adapter.BlocksTakeover = a.director.GetObstacle(side)
 	}
 	shared.KeyCount, shared.LeaseCount = a.counts[side].keyCount, a.counts[side].leaseCount
 	planned := []plan.Cluster{a.site.Source, a.site.Target}[side]

@@ -34,7 +34,7 @@ type Director struct {
 	// ownProofs is used unless sharedProofs is set.
 	ownProofs    idleProofs
 	sharedProofs *idleProofs
-	// obstacles holds by side the last result of CheckMembers, as a string.
+	// obstacles holds by side the last result of CheckMembers, as an obstacle.
 	obstacles [2]atomic.Value
 }
 

@@ -21,6 +21,8 @@ const memberCheckInterval = 250 * time.Millisecond
 // ErrMemberStopped means that no process listens at a member's address.
 var ErrMemberStopped = errors.New("the member refuses connections")
 
+var errMemberNotIdle = errors.New("may revoke live leases")
+
 // raftTerm names one term. A restore starts the numbers again.
 type raftTerm struct{ migration, clusterID, seed, number uint64 }
 
@@ -55,24 +57,39 @@ var processProofs idleProofs
 // that term then delays no handover.
 func (d *Director) CheckMembers(ctx context.Context, side protocol.Side) {
 	for {
-		obstacle := ""
-		switch state, _, err := d.readIdleState(ctx, side); {
-		case err != nil:
-			obstacle = err.Error()
-		case state.HasStrayRevision():
-			obstacle = fmt.Sprintf("the %s has revisions of its own", side)
-		}
-		d.obstacles[side].Store(obstacle)
+		d.obstacles[side].Store(d.findObstacle(ctx, side))
 		if d.Clock.Sleep(ctx, memberCheckInterval) != nil {
 			return
 		}
 	}
 }
 
+// obstacle holds the values of replication.AdapterStatus.Obstacle and BlocksTakeover.
+type obstacle struct {
+	description    string
+	blocksTakeover bool
+}
+
+func (d *Director) findObstacle(ctx context.Context, side protocol.Side) obstacle {
+	state, proof, err := d.readIdleState(ctx, side)
+	if err == nil && side == protocol.Source && state.HasStrayRevision() {
+		err = d.checkSuspectsReadable(ctx, state.GetLastCommonRevision(), proof)
+	}
+	switch {
+	case err != nil:
+		isBlocking := errors.Is(err, errMemberNotIdle) || errors.Is(err, errSuspectsCompacted)
+		return obstacle{err.Error(), isBlocking && !state.IsPrimary()}
+	case state.HasStrayRevision():
+		return obstacle{description: fmt.Sprintf("the %s has revisions of its own", side)}
+	}
+	return obstacle{}
+}
+
 // GetObstacle returns what would delay side from becoming the primary, as CheckMembers last saw it, or "".
-func (d *Director) GetObstacle(side protocol.Side) string {
-	obstacle, _ := d.obstacles[side].Load().(string)
-	return obstacle
+// blocksTakeover is true if a takeover cannot even begin its wait.
+func (d *Director) GetObstacle(side protocol.Side) (description string, blocksTakeover bool) {
+	last, _ := d.obstacles[side].Load().(obstacle)
+	return last.description, last.blocksTakeover
 }
 
 // readIdleState returns a state of side that has every revocation which its members had queued, and the proof of that.
@@ -111,8 +128,8 @@ func (d *Director) proveMembersIdle(ctx context.Context, proofs *idleProofs, sid
 			continue
 		}
 		if err := checkIdle(ctx, d.Clusters[side], address); err != nil {
-			failure = fmt.Errorf("member %s of the %s may revoke live leases (%w); wait for it, stop its process, or "+
-				"remove it with etcdctl member remove", address, side, err)
+			failure = fmt.Errorf("member %s of the %s %w (%w); wait for it, stop its process, or "+
+				"remove it with etcdctl member remove", address, side, errMemberNotIdle, err)
 			continue
 		}
 		proofs.members.Store(address, term)

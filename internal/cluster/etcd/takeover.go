@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -28,6 +30,10 @@ func (d *Director) prepareTakeover(ctx context.Context, epoch protocol.Epoch) er
 		if err != nil {
 			return err
 		}
+		// This follows the scan, which skips whatever has been compacted meanwhile.
+		if err := d.checkSuspectsReadable(ctx, after, proof); err != nil {
+			return err
+		}
 		if ttl == 0 {
 			return d.revertMisplacedReplay(ctx, epoch, &effects)
 		}
@@ -36,6 +42,34 @@ func (d *Director) prepareTakeover(ctx context.Context, epoch protocol.Epoch) er
 		}
 		scanned = head
 	}
+}
+
+// errSuspectsCompacted means that the TTL which a takeover would have to outlast is stored nowhere.
+var errSuspectsCompacted = errors.New("the source has compacted its own revisions, which may have ended live leases")
+
+// checkSuspectsReadable fails if the source has compacted a revision from after+1 through that of proof, unless
+// protocol.OutlastedKey covers it.
+func (s Site) checkSuspectsReadable(ctx context.Context, after int64, proof idleProof) error {
+	source := s.Clusters[protocol.Source]
+	if after >= proof.revision {
+		return nil
+	}
+	response, err := source.Txn(ctx, protocol.NewOutlastedRead(0))
+	if err != nil {
+		return err
+	}
+	if pairs := response.Responses[0].GetResponseRange().Kvs; len(pairs) > 0 {
+		after = max(after, pairs[0].ModRevision)
+	}
+	if after >= proof.revision {
+		return nil
+	}
+	if _, err = source.Txn(ctx, protocol.NewOutlastedRead(after)); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		return err
+	}
+	return fmt.Errorf("%w; if the target is lost, wait for the longest TTL of your clients' leases, then run in bash, "+
+		"on a member of the source: etcdctl put $'%s' ''", errSuspectsCompacted,
+		strings.Trim(strconv.Quote(protocol.OutlastedKey), `"`))
 }
 
 // scanStrayEffects adds the source's revisions from after+1 through head, unless they are compacted. It returns the
@@ -84,11 +118,11 @@ func (s Site) revertMisplacedReplay(ctx context.Context, epoch protocol.Epoch, e
 			return fmt.Errorf("revert key %.80q of the misplaced revision %d: %w", key, effects.MisplacedRevision, err)
 		}
 	}
-	state, err := s.ReadState(ctx, protocol.Source, 0)
-	if err != nil || state.Epoch != epoch {
+	outlasted, err := source.Txn(ctx, protocol.NewOutlastedRequest(epoch))
+	if err != nil || !outlasted.Succeeded {
 		return err
 	}
-	if err := source.Compact(ctx, state.Revision); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+	if err := source.Compact(ctx, outlasted.Header.Revision); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		return err
 	}
 	return nil

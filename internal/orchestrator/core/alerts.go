@@ -28,6 +28,7 @@ const (
 	AlertGatewayDown        AlertKind = "gateway_down"
 	AlertSeedRefused        AlertKind = "seed_refused"
 	AlertMembersDiffer      AlertKind = "members_differ"
+	AlertTakeoverBlocked    AlertKind = "takeover_blocked"
 )
 
 const (
@@ -51,6 +52,7 @@ var alertChecks = []struct {
 	check func(*observedStatus) *refusal
 }{
 	{AlertRestoreNeeded, (*observedStatus).checkDisksAreOriginals},
+	{AlertTakeoverBlocked, (*observedStatus).checkTakeoverIsPossible},
 	{AlertMemberMissing, (*observedStatus).checkMembersAnswer},
 	{AlertUnverified, (*observedStatus).checkVerification},
 	{AlertQuarantined, (*observedStatus).checkQuarantineIsFinal},
@@ -82,6 +84,16 @@ func (f *observedStatus) listAlerts() []Alert {
 		}
 	}
 	return alerts
+}
+
+// checkTakeoverIsPossible fails if the source should become the primary, and cannot.
+func (f *observedStatus) checkTakeoverIsPossible() *refusal {
+	isDue := f.isPending(replication.Rollback) || f.isPending(replication.ForcedRollback) ||
+		f.configuration.Mode == replication.ModeSync && f.checkPrimary() != nil
+	if adapter := f.source.latest.Adapter; isDue && adapter.BlocksTakeover {
+		return refuseTemporarily(commandStatus, "cluster %s cannot take over: %s", f.source.Name, adapter.Obstacle)
+	}
+	return nil
 }
 
 func (f *observedStatus) checkDatabaseHasSpace() *refusal {

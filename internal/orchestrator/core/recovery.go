@@ -173,7 +173,7 @@ func (t *tick) recoverPromote() {
 		stall = max(stall, t.measureDuration(timerKey{kind: timerSealedPromote, value: uint64(epoch)}))
 	}
 	if t.canForceRollback(epoch) && t.isOverdue(timerOverduePromote, stall) {
-		t.forceRollback(epoch, fmt.Sprintf("cluster %s did not take over in %s", t.target.Name, roundDuration(stall)))
+		t.tryTakeover(epoch, fmt.Sprintf("cluster %s did not take over in %s", t.target.Name, roundDuration(stall)))
 	}
 }
 
@@ -200,7 +200,7 @@ func (t *tick) recoverSyncMode() {
 	canForce := t.canForceRollback(epoch)
 	if !t.target.isHealthy() {
 		if age := t.getReportedContactAge(t.source); canForce && t.isOverdue(timerOverdueTarget, age) {
-			t.forceRollback(epoch,
+			t.tryTakeover(epoch,
 				fmt.Sprintf("cluster %s has not answered %s for %s", t.target.Name, t.source.Name, roundDuration(age)))
 		}
 		return
@@ -208,7 +208,7 @@ func (t *tick) recoverSyncMode() {
 	if t.checkPrimary() != nil {
 		// It restarted, perhaps on empty or old disks, and answers the source's probes although it serves nothing.
 		if t.hasLasted(timerKey{kind: timerUnusableTarget}, canForce, confirmationPeriod) {
-			t.forceRollback(epoch, fmt.Sprintf("cluster %s is %s at epoch %d, expected the primary of epoch %d",
+			t.tryTakeover(epoch, fmt.Sprintf("cluster %s is %s at epoch %d, expected the primary of epoch %d",
 				t.target.Name, describePhase(t.target.latest), t.target.getEpoch(), epoch))
 		}
 		return
@@ -217,13 +217,13 @@ func (t *tick) recoverSyncMode() {
 	stall := max(t.getReportedContactAge(t.target), t.target.getLag())
 	if writeStall := t.measureWriteStall(t.target); writeStall > stall && stall < StallTimeout && canForce &&
 		(!t.isTargetOverloaded() || writeStall >= overloadStallTimeout) {
-		t.forceRollback(epoch,
+		t.tryTakeover(epoch,
 			fmt.Sprintf("cluster %s has completed no write for %s", t.target.Name, roundDuration(writeStall)))
 		return
 	}
 	if !t.isOverdue(timerOverdueConfirmations, stall) {
 		if canForce && t.isSourceNeeded() && t.isSourceCutOff() {
-			t.forceRollback(epoch, fmt.Sprintf("cluster %s has not reached %s for %s, and is still needed",
+			t.tryTakeover(epoch, fmt.Sprintf("cluster %s has not reached %s for %s, and is still needed",
 				t.source.Name, t.target.Name, roundDuration(t.source.getContactAge())))
 		}
 		return
@@ -235,7 +235,7 @@ func (t *tick) recoverSyncMode() {
 	// A takeover would block all clients until its obstacle has passed, and the target can serve them alone.
 	if canForce && !isSourceSlow &&
 		(t.isRollingBack() && t.source.latest.Adapter.Obstacle == "" || t.isSourceNeeded()) {
-		t.forceRollback(epoch, reason+", and is healthy and still needed")
+		t.tryTakeover(epoch, reason+", and is healthy and still needed")
 		return
 	}
 	t.detachSource(reason)
@@ -270,6 +270,14 @@ func (t *tick) detachSource(reason string) {
 func (f *observedSite) canForceRollback(syncEpoch replication.Epoch) bool {
 	return f.source.isHealthy() && f.source.latest.Control.IsUsable() && !f.isForeign(f.source, f.source.latest) &&
 		f.source.getEpoch() >= syncEpoch && !f.source.isRewound
+}
+
+// tryTakeover decides no forced rollback that the source cannot apply. The decision would end no outage, and would
+// exclude a detach if the target returned.
+func (t *tick) tryTakeover(syncEpoch replication.Epoch, reason string) {
+	if !t.source.latest.Adapter.BlocksTakeover {
+		t.forceRollback(syncEpoch, reason)
+	}
 }
 
 func (t *tick) forceRollback(syncEpoch replication.Epoch, reason string) {

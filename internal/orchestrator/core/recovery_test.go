@@ -1,6 +1,7 @@
 package core
 
 import (
+	"fmt"
 	"strings"
 	"syscall"
 	"testing"
@@ -315,6 +316,29 @@ func TestHeldStepKeepsNoSourceDetached(t *testing.T) {
 		s.runSteps("resume")
 		if test.step == "retire" {
 			s.expectOutcome(id, OutcomeDone)
+		}
+	}
+}
+
+func TestBlockedTakeoverIsNotDecided(t *testing.T) {
+	for expected, resolve := range map[string]func(*simulation){
+		"detach":          func(s *simulation) { s.target.down, s.source.down = false, true },
+		"forced_rollback": func(s *simulation) { s.source.modifyStatus = nil },
+	} {
+		s := newSimulation(t, 1)
+		s.runSteps("seed", "move all", "promote")
+		s.source.modifyStatus = func(status *replication.Status) {
+			status.Adapter.Obstacle, status.Adapter.BlocksTakeover = "a lost member", true
+		}
+		s.target.down = true
+		s.runFor(5 * time.Second)
+		if alerts := fmt.Sprint(s.describeSite().Alerts); !strings.Contains(alerts, "cannot take over: a lost member") {
+			t.Errorf("the alerts are %s, expected the obstacle", alerts)
+		}
+		resolve(s)
+		s.runFor(5 * time.Second)
+		if actual := strings.Join(s.listTransitions(), " "); !strings.HasSuffix(actual, "promote "+expected) {
+			t.Errorf("the transitions are %s, expected only %s after the promote", actual, expected)
 		}
 	}
 }

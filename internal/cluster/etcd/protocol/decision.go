@@ -75,7 +75,7 @@ func (s *Step) NewRequest() *pb.TxnRequest {
 		operations = append(operations, s.cursorOperation)
 	}
 	if s.Work&WorkPrepareTakeover != 0 {
-		operations = s.Previous.guardCursor(operations)
+		operations = s.Previous.guardCursor(append(operations, newDelete(OutlastedKey, "")))
 	}
 	return &pb.TxnRequest{Compare: s.Previous.listGuards(), Success: operations}
 }

@@ -12,6 +12,20 @@ import (
 // a lease on which a holder may still rely, and a misplaced replay, whose conditions were evaluated on another history.
 // See journal/etcd-standby-revocations.md.
 
+// OutlastedKey exists on a standby that is about to take over. No holder relies on a lease that has ended there before
+// its mod_revision. A takeover puts it before its own compaction, and the operator after any other.
+const OutlastedKey = ReservedStart + "outlasted"
+
+// NewOutlastedRequest returns the put of OutlastedKey on a standby in epoch.
+func NewOutlastedRequest(epoch Epoch) *pb.TxnRequest {
+	return addFence(epoch, &pb.TxnRequest{Success: []*pb.RequestOp{newPut(OutlastedKey, nil, 0)}})
+}
+
+// NewOutlastedRead returns the read of OutlastedKey at revision, where 0 means the latest.
+func NewOutlastedRead(revision int64) *pb.TxnRequest {
+	return &pb.TxnRequest{Success: []*pb.RequestOp{newPastRange(OutlastedKey, revision)}}
+}
+
 // ProposalCounts are the metrics of the proposals that one member has made.
 type ProposalCounts struct{ Pending, Failed int64 }
 
