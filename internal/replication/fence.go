@@ -29,7 +29,11 @@ func GetFence(from, to *Status) *Command {
 }
 
 // Witness remembers how far one cluster has come as a primary, in a process that cannot store that.
-type Witness struct{ watermark Watermark }
+type Witness struct {
+	// FencesAsync is for a dedicated gateway, which sees writes while no bridge mirrors them.
+	FencesAsync bool
+	watermark   Watermark
+}
 
 // ObserveStatus returns the command that fences an async or standalone primary which has restarted without a change
 // that an earlier status showed, or else nil. status may be that of a lagging node, but not of one that is recovering.
@@ -52,8 +56,8 @@ func (w *Witness) ObserveStatus(status *Status) *Command {
 		w.watermark = seen.RaiseTo(status)
 		return nil
 	}
-	if control.Configuration.Mode == ModeSync {
-		return nil // Its standby holds every visible change. An async one may be behind the witness.
+	if mode := control.Configuration.Mode; mode == ModeSync || mode == ModeAsync && !w.FencesAsync {
+		return nil // It waits for the orchestrator or its standby.
 	}
 	return &Command{Fence: control.NewFence()}
 }

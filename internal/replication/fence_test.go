@@ -90,7 +90,7 @@ func TestWitnessFencesOnlyARestartThatHasLostChanges(t *testing.T) {
 		for _, mode := range []replication.Mode{
 			replication.ModeStandalone, replication.ModeAsync, replication.ModeSync,
 		} {
-			var witness replication.Witness
+			witness := replication.Witness{FencesAsync: true}
 			witness.ObserveStatus(newStatus(1, 1000, 10, true))
 			test.status.Control.Configuration.Mode = mode
 			isFenced := test.isFenced && (mode == replication.ModeStandalone ||
