@@ -75,7 +75,9 @@ connections, and a channel cannot leave its bubble.
 
 ## Not fixed
 
-- In `TestDifferential` the stock etcd reset its connection once in 46 runs. Its log was lost; the test now reports an exit with the log.
+- In `TestDifferential` the stock etcd, which is the reference and talks to no process of the product, has reset its connection twice: once in 46 runs, and once in a CI run (seed 1, a small put, request 3,922, 152 s after the start). The site answered that put.
+  - Its log was lost both times. The first remedy reported it only after a known exit, and a crash closes the connections before the exit is known. A failed test now always prints the exit status and the log.
+  - Eight stock members with about 12,000 requests each from the same generator did not reproduce it. The kernel logged no OOM kill, and the disk had room. The error names no GOAWAY, which speaks against etcd's limit on pings. A crash of etcd is the remaining guess.
 - Two limits of the fault matrix depend on the machine. They are unchanged.
 
 | Matrix on 8 cores | Longest request in any case | Lease expiry delay in `split-ownership` (limit 6,000 ms) | Result |

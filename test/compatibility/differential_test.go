@@ -52,7 +52,7 @@ func TestDifferential(t *testing.T) {
 	t.Parallel()
 	s := startSite(t)
 	reference, etcdAddress := s.startEtcd()
-	defer func() { testsupport.RequireNoError(t, reference.checkRunning()) }()
+	defer reference.reportOnFailure(t)
 	d := &differential{
 		generator: generator{random: rand.New(rand.NewPCG(*seed, 0)), head: 1}, t: t, step: "start",
 		errorCounts: map[string]int{},

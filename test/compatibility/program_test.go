@@ -59,6 +59,18 @@ func (p *program) checkRunning() error {
 	}
 }
 
+// reportOnFailure fails the test if the program has exited. After a failure it logs the program's exit status and
+// the end of its log. It kills the program first, because a crash closes the connections before the exit is known.
+func (p *program) reportOnFailure(t testing.TB) {
+	t.Helper()
+	if !t.Failed() {
+		testsupport.RequireNoError(t, p.checkRunning())
+		return
+	}
+	p.Kill()
+	t.Logf("after the test's SIGKILL: %v", p.DescribeExit(p.name))
+}
+
 // reserveAddress returns a loopback address that no other testbed uses.
 func (s *site) reserveAddress(name string) string {
 	address, err := s.testbed.AddDebugAddress(name)
