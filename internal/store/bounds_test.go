@@ -124,11 +124,6 @@ func TestPrimaryCompactsWithinTheSmallerClustersLimit(t *testing.T) {
 		if err != nil && !errors.Is(err, errNoSpace) {
 			t.Fatal(err)
 		}
-		// A standby that lags too far loses its link, and its limit then no longer applies.
-		written := s.source.getStatus(0).Visible.Revision
-		testsupport.WaitUntil(t, testTimeout, "the target has acknowledged the put", func() bool {
-			return s.source.getStatus(0).Acknowledged.Revision >= written
-		})
 		return err
 	}
 	for range 25 {

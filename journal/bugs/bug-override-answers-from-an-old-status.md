@@ -6,4 +6,4 @@
 
 **Evidence.** The failed run's logs were not kept. Twelve runs of the unchanged test passed. With a check of the epoch, the override succeeded without a new epoch twice in 48 runs, at epochs 2 and 4. A second override then worked, and all 48 passed.
 
-**Fix.** The test repeats the override until the epoch has risen. The product is unchanged, and the README lists the report as O21. A fix would finish only on a status that was requested after the step began.
+**Not fixed** (README, O21). Repeating the override in the test was withdrawn, because it hides the product's fault. The step should finish only on a status that was requested after it began.

@@ -142,26 +142,6 @@ func (s *restoreSite) completeSteps(steps ...core.Step) {
 	}
 }
 
-// restoreAndOverride calls restore, and repeats the override until it has begun an epoch. An override changes nothing
-// while the orchestrator's latest status of primary is from before the restore.
-func (s *restoreSite) restoreAndOverride(restore func(), primary, destroyed kv.ClusterName) {
-	before, err := s.monitor.Orchestrator.GetStatus(s.ctx)
-	testsupport.RequireNoError(s.t, err)
-	restore()
-	step := core.Step{Action: core.ActionRecover, Primary: primary, Destroyed: destroyed, LongestTTL: lockTTL}
-	testsupport.RequireNoError(s.t, testbed.WaitUntil(s.ctx, waitTimeout, func(ctx context.Context) error {
-		if _, err := s.monitor.Orchestrator.RunStep(ctx, s.Name, step, nil); err != nil {
-			return err
-		}
-		after, err := s.monitor.Orchestrator.GetStatus(ctx)
-		if err == nil && after.Sites[0].Epoch <= before.Sites[0].Epoch {
-			err = fmt.Errorf("the override succeeded, but the epoch is still %d", after.Sites[0].Epoch)
-			s.t.Log(err)
-		}
-		return err
-	}))
-}
-
 func (s *restoreSite) connectClients(stockEndpoints []string, clusters ...plan.Cluster) {
 	s.config = client.Config{Group: holders[0]}
 	for _, cluster := range clusters {
@@ -241,7 +221,10 @@ func TestRestoredSolePrimaryReusesNoRevisionAndEndsWatches(t *testing.T) {
 		kept, lost, restore := s.takeBackup(testbed.RoleTarget)
 		s.checkRestore(kept, lost, func() {
 			time.Sleep(3 * time.Second) // The bridges and the orchestrator see the lost writes, and fence the target.
-			s.restoreAndOverride(restore, s.Target.Name, s.Source.Name)
+			restore()
+			s.completeSteps(core.Step{
+				Action: core.ActionRecover, Primary: s.Target.Name, Destroyed: s.Source.Name, LongestTTL: lockTTL,
+			})
 		})
 	})
 	t.Run("source while the target, which has the clients and the lost writes, is down", func(t *testing.T) {
@@ -252,7 +235,10 @@ func TestRestoredSolePrimaryReusesNoRevisionAndEndsWatches(t *testing.T) {
 		written := s.checkRestore(kept, lost, func() {
 			restartTarget = s.bed.Select(0, testbed.RoleTarget).Kill()
 			time.Sleep(3 * time.Second) // The orchestrator logs the primary's position every second.
-			s.restoreAndOverride(restore, s.Source.Name, s.Target.Name)
+			restore()
+			s.completeSteps(core.Step{
+				Action: core.ActionRecover, Primary: s.Source.Name, Destroyed: s.Target.Name, LongestTTL: lockTTL,
+			})
 		})
 		restartTarget()
 
