@@ -163,6 +163,9 @@ func (r *Router) getDemand(index int) demand {
 
 func (r *Router) getFailoverDemand(index int) demand {
 	best, bestHealth := r.findBest(index)
+	if r.isAwaitingNotice(best) || r.isAwaitingNotice(r.active) {
+		return demandNone
+	}
 	_, overallHealth := r.findBest(anyCluster)
 	if r.isAssigned(index) {
 		switch {

@@ -166,7 +166,7 @@ func (r *Router) HandleNotice(now time.Time, id SessionID, notice kv.Notice) {
 	}
 	r.keyspace = cmp.Or(r.keyspace, notice.Keyspace)
 	s.recordDisconnection(now, notice.Disconnected)
-	s.open, s.Notice, s.noticePending = true, notice, true
+	s.open, s.Notice, s.noticePending, s.refreshedAt = true, notice, true, time.Time{}
 	c := &r.clusters[s.Cluster]
 	c.name, c.isCompared = notice.Cluster, c.isCompared || notice.Empty || hasData(notice)
 	r.recordClusterEpoch(s)
@@ -223,6 +223,7 @@ func (r *Router) Step(now time.Time) (actions []Action, stepAt time.Time) {
 	r.detectFailures()
 	r.maintainPath()
 	r.followTopology()
+	r.refreshNotices()
 	r.detectFallback()
 	r.trackDegradation()
 	r.chooseCandidate()

@@ -58,6 +58,8 @@ type Session struct {
 	usedAt           time.Time
 	probedAt         time.Time
 	unresponsiveAt   time.Time
+	// refreshedAt is when refreshNotices asked for a Notice that has not arrived, or zero.
+	refreshedAt time.Time
 	// dataAt, replyFragmentAt and transferDuration are those of HandleArrivals.
 	dataAt, replyFragmentAt time.Time
 	transferDuration        time.Duration

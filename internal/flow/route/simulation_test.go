@@ -24,6 +24,10 @@ type simulatedNode struct {
 	isStuck bool
 	// isOneWay receives no request and no ping.
 	isOneWay bool
+	// epoch is kv.Notice.ClusterEpoch. A node that is unseeded and has one is being seeded.
+	epoch uint64
+	// defersNotices sends a changed Notice only in answer to a probe.
+	defersNotices bool
 	// flow is announced unless it is zero.
 	flow kv.Flow
 	// disconnected applies only with notServing.
@@ -216,12 +220,15 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 		s.router.HandlePong(session.id, session.pongAt)
 	}
 	notice := kv.Notice{Cluster: clusterNames[session.cluster], SessionCount: s.sessionCount, Empty: node.unseeded}
+	if node.epoch != 0 {
+		notice.Keyspace, notice.ClusterEpoch, notice.Empty = 1, node.epoch, false
+	}
 	if !node.unseeded && !node.isReplaying {
 		notice.Assignment, notice.Serving, notice.Linked = s.assignment, !node.notServing, s.linked
 		notice.Disconnected = node.disconnected
 	}
 	update := simulatedUpdate{caughtUp: session.catchingUp, flow: node.flow}
-	if session.notice == nil || *session.notice != notice {
+	if session.notice == nil || *session.notice != notice && (!node.defersNotices || session.probed) {
 		session.notice, update.notice = &notice, &notice
 	}
 	interval := IdleInterval

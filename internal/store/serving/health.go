@@ -53,6 +53,10 @@ type Health struct {
 	contactAt, confirmStartedAt time.Time
 	leaderSeenAt                time.Time
 	lag                         lagTracker
+	// backlogEnd is the leading cluster's sequence at the first of the consecutive checks for which sharesStream is true.
+	// The lag does not show the age of the changes up to it, such as those that were made during a seed.
+	backlogEnd   replication.Sequence
+	sharesStream bool
 	// noContactCheckCount counts the consecutive checks with a leader since contactAt.
 	noContactCheckCount int
 }
@@ -83,7 +87,12 @@ func (h *Health) Check(now time.Time, v *state.View, node Condition) Verdict {
 	if !v.IsReady() || !v.Control.Link.IsRetaining() {
 		peer = own
 	}
-	h.lag.recordSample(now, max(own, peer), min(own, peer))
+	head, tail := max(own, peer), min(own, peer)
+	h.lag.recordSample(now, head, tail)
+	if !h.sharesStream || head < h.backlogEnd {
+		h.backlogEnd = head
+	}
+	h.sharesStream = v.SharesStream(&v.Peer.Confirmation)
 
 	stallLimit, contactLimit := MaxLag, maxContactAge
 	if v.Control.Configuration.Mode == replication.ModeSync {
@@ -94,8 +103,8 @@ func (h *Health) Check(now time.Time, v *state.View, node Condition) Verdict {
 	if h.isServing {
 		lagLimit, stall, contactAge = stallLimit, min(stall, node.BulkAge), min(contactAge, node.BulkAge)
 	}
-	isCurrent := v.IsAuthoritative() || v.SharesStream(&v.Peer.Confirmation) && stall < lagLimit &&
-		contactAge < contactLimit
+	isCurrent := v.IsAuthoritative() || h.sharesStream && stall < lagLimit && contactAge < contactLimit &&
+		(h.isServing || tail >= h.backlogEnd)
 	h.isServing = v.IsReady() && !v.Control.IsOutdated() && isCurrent && !node.IsBehind && !node.IsDiskStalled &&
 		!node.IsDegraded && now.Sub(h.leaderSeenAt) < maxLeaderlessTime
 	return Verdict{
