@@ -1,5 +1,7 @@
 package replication
 
+import "context"
+
 // SeedCursor is a point in a seed image, valid on every node that pinned it.
 // The zero value is the start.
 type SeedCursor struct {
@@ -42,6 +44,20 @@ type StageSeedRequest struct {
 	Bridge string `field:"2"`
 	// Chunk is nil to claim the node and ask where to continue.
 	Chunk *SeedChunk `field:"3"`
+}
+
+type recyclerKey struct{}
+
+// WithRecycler returns the context of a StageSeed call whose request aliases memory that recycle reuses.
+func WithRecycler(ctx context.Context, recycle func()) context.Context {
+	return context.WithValue(ctx, recyclerKey{}, recycle)
+}
+
+// GetRecycler returns the function of WithRecycler, or nil. It may be called once, when nothing refers to the byte
+// slices of the request any more.
+func GetRecycler(ctx context.Context) func() {
+	recycle, _ := ctx.Value(recyclerKey{}).(func())
+	return recycle
 }
 
 // SeedProgress is how much of a seed one node has staged.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -44,6 +45,8 @@ type seedStage struct {
 	// until Wait returns.
 	pending      *errgroup.Group
 	writtenBytes int64
+	// recyclePending, unless nil, reuses the memory of the request that holds the latest chunk.
+	recyclePending func()
 }
 
 type seedStart struct {
@@ -69,7 +72,7 @@ func (s *seedStage) discard() {
 		_ = s.pending.Wait() // Its chunk is dropped in any case.
 		s.writer.Release()
 	}
-	s.writer, s.loader, s.section, s.writtenBytes = nil, nil, state.SectionBase, 0
+	s.writer, s.loader, s.recyclePending, s.section, s.writtenBytes = nil, nil, nil, state.SectionBase, 0
 	s.progress.Store(nil)
 	s.machine.Store(nil)
 }
@@ -135,12 +138,26 @@ func (n *Node) StageSeed(
 	if err := n.claimSeedStage(request); err != nil {
 		return nil, err
 	}
-	if request.Chunk != nil {
-		for _, chunk := range append([]replication.SeedChunk{*request.Chunk}, request.Chunk.Following...) {
-			// A chunk that is loaded must also be written, so the caller's departure does not cancel this.
-			if err := n.stageIfNext(context.WithoutCancel(ctx), &chunk); err != nil {
-				return nil, err
-			}
+	if request.Chunk == nil {
+		return new(stage.getProgress()), nil
+	}
+	firstIndex, isRetained := stage.getProgress().Next.ChunkIndex, false
+	for _, chunk := range append([]replication.SeedChunk{*request.Chunk}, request.Chunk.Following...) {
+		// A chunk that is loaded must also be written, so the caller's departure does not cancel this.
+		if err := n.stageIfNext(context.WithoutCancel(ctx), &chunk); err != nil {
+			return nil, err
+		}
+		// The loader and the writer copy every other part of a chunk.
+		isRetained = isRetained || chunk.Chunk.Header != nil || len(chunk.Chunk.Changes) > 0
+	}
+	// Staging a chunk waits for the previous one.
+	if stage.getProgress().Next.ChunkIndex != firstIndex {
+		if stage.recyclePending != nil {
+			stage.recyclePending()
+		}
+		stage.recyclePending = replication.GetRecycler(ctx)
+		if isRetained {
+			stage.recyclePending = nil
 		}
 	}
 	return new(stage.getProgress()), nil
@@ -214,6 +231,7 @@ func (n *Node) stageChunk(ctx context.Context, chunk *replication.SeedChunk, pro
 	}
 	section := stage.section
 	stage.section, progress.Next, progress.StagedBytes = chunk.Next.Section, chunk.Next, stage.writtenBytes
+	progress.Next.Key = bytes.Clone(chunk.Next.Key)
 	stage.pending.Go(func() error { return stage.loader.Add(&chunk.Chunk) })
 	stage.pending.Go(func() error {
 		// This node has no writes to protect. If it shares a device with the primary, the bridge sees that in the

@@ -5,7 +5,7 @@ import "bytes"
 // BlockBytes is the most that the read loop allocates at once for a fragmented message.
 const BlockBytes = 4 << 20
 
-// Payload is the body of a received message. Nothing reuses its memory, so decoded values may alias it.
+// Payload is the body of a received message. Only Recycle reuses its memory, so decoded values may alias it.
 type Payload struct {
 	// fullBlocks precede lastBlock.
 	fullBlocks [][]byte
@@ -31,6 +31,9 @@ func (p *Payload) JoinBlocks() []byte {
 	}
 	return appendPreemptibly(joined, p.lastBlock)
 }
+
+// Recycle gives the memory of p to later messages. Nothing may use p, or a value that aliases it, afterwards.
+func (p *Payload) Recycle() { releasePayload(new(p.lastBlock)) }
 
 // getBlock returns the bytes from offset to the end of their block.
 func (p *Payload) getBlock(offset int) []byte {
@@ -126,6 +129,11 @@ func (a *Assembler) addFrame(frame Frame) (Payload, bool, error) {
 		meter, isAdmitted := a.admitMessage(frame.Header, int(size+frame.Remaining))
 		current = &partialMessage{
 			payload: Payload{isDiscarded: !isAdmitted}, remaining: size + frame.Remaining, meter: meter,
+		}
+		// The pages of a seed would otherwise be as much garbage as the seed has data.
+		if isAdmitted && frame.Type == FrameRequest && frame.Method == MethodStageSeed &&
+			current.remaining <= BlockBytes {
+			current.payload.lastBlock = (*acquirePayload(int(current.remaining)))[:0]
 		}
 		a.partial[frame.Header] = current
 		if meter != nil {

@@ -6,18 +6,24 @@ import (
 )
 
 const (
-	// The first of payloadPools has the buffers below 2<<smallPayloadBits bytes. Each further one doubles that.
-	smallPayloadBits = 13
+	// The first of payloadPools has the buffers below 1<<smallPayloadBits bytes. Each doubling of that has
+	// 1<<classBits further ones, so that Message.trimPayload does not copy a message whose size was estimated.
+	smallPayloadBits = 14
+	classBits        = 2
 	maxPayloadBits   = 23
 	maxPooledBytes   = 1 << maxPayloadBits
 )
 
-// payloadPools hold the buffers of outgoing messages, which no decoded value aliases. In one pool, a large message
-// would nearly always get the buffer of a small one.
-var payloadPools [maxPayloadBits - smallPayloadBits + 1]sync.Pool
+// payloadPools hold buffers that no decoded value aliases. In one pool, a large message would nearly always get the
+// buffer of a small one.
+var payloadPools [(maxPayloadBits-smallPayloadBits)<<classBits + 2]sync.Pool
 
 func getPayloadPool(capacity int) *sync.Pool {
-	return &payloadPools[max(bits.Len(uint(capacity))-1-smallPayloadBits, 0)]
+	if capacity < 1<<smallPayloadBits {
+		return &payloadPools[0]
+	}
+	exponent := bits.Len(uint(capacity)) - 1
+	return &payloadPools[1+(exponent-smallPayloadBits)<<classBits+capacity>>(exponent-classBits)-1<<classBits]
 }
 
 // acquirePayload returns a buffer with a capacity of at least size.
@@ -26,6 +32,10 @@ func acquirePayload(size int) *[]byte {
 		return new(make([]byte, 0, size))
 	}
 	capacity := 1 << bits.Len(uint(max(size, 1)-1))
+	if capacity > 1<<smallPayloadBits {
+		step := capacity >> (classBits + 1)
+		capacity = (size + step - 1) &^ (step - 1)
+	}
 	if payload, found := getPayloadPool(capacity).Get().(*[]byte); found && cap(*payload) >= size {
 		return payload
 	}

@@ -1,6 +1,13 @@
 package mux
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+)
 
 // A queued message is charged for its size, so its buffer must not be much larger.
 func TestPayloadCapacityFollowsSize(t *testing.T) {
@@ -11,6 +18,19 @@ func TestPayloadCapacityFollowsSize(t *testing.T) {
 				t.Fatalf("acquirePayload(%d) has capacity %d", size, capacity)
 			}
 			releasePayload(payload)
+		}
+	}
+}
+
+// The estimate of a seed's page is a little over 1 MiB, and its encoding a little under.
+func TestPageOfASeedIsNotCopiedInTheQueue(t *testing.T) {
+	pair := kv.KeyValue{Key: make([]byte, 20), Value: make([]byte, 480)}
+	for pairCount := 100; pairCount < 8000; pairCount += 50 {
+		chunk := &replication.SeedChunk{Chunk: replication.Chunk{Base: slices.Repeat([]kv.KeyValue{pair}, pairCount)}}
+		message := EncodeMessage(codec.V2, Header{}, chunk)
+		encoded := message.payload
+		if message.trimPayload(); message.payload != encoded {
+			t.Fatalf("a page of %d bytes in a buffer of %d was copied", message.GetSize(), cap(*encoded))
 		}
 	}
 }

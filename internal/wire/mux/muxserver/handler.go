@@ -62,7 +62,7 @@ var handlers = [mux.MethodCount]handler{
 	mux.MethodApplyChanges:  bindMethod(getEndpoint, replication.Endpoint.ApplyChanges),
 	mux.MethodAcknowledge:   bindMethod(getEndpoint, replication.Endpoint.Acknowledge),
 	mux.MethodReadSeed:      bindMethod(getEndpoint, replication.Endpoint.ReadSeed),
-	mux.MethodStageSeed:     bindMethod(getEndpoint, replication.Endpoint.StageSeed),
+	mux.MethodStageSeed:     bindCall(getEndpoint, stageSeed),
 	mux.MethodScan:          bindMethod(getEndpoint, replication.Endpoint.Scan),
 	mux.MethodReadBackup:    bindMethod(getArchiver, replication.Archiver.ReadBackup),
 	mux.MethodRestore:       bindMethod(getArchiver, replication.Archiver.Restore),
@@ -101,6 +101,12 @@ func doRequest(service kv.Service, call *serverCall, request *kv.Request) (*kv.R
 		func(ctx context.Context, request *kv.Request) (*kv.Response, error) {
 			return call.charge.Do(ctx, request, service.Do)
 		})
+}
+
+func stageSeed(
+	endpoint replication.Endpoint, call *serverCall, request *replication.StageSeedRequest,
+) (*replication.SeedProgress, error) {
+	return endpoint.StageSeed(replication.WithRecycler(call.ctx, new(call.body).Recycle), request)
 }
 
 // getStatus shows a node only what it needs in order to forward.
