@@ -93,6 +93,39 @@ The longest write took **347 ms** against the limit of 5, the typical one 12.7 a
 
 The run queue's counters gave about 85 waiting threads here, and 14 over 10 s for processes that existed for under a second of them. That is not credible, so **treat the first table's 14 threads as unconfirmed** too.
 
+## Third table, before the work on v0.4.0's speed
+
+`zorvanne-short-early-target.yaml --tls`, whose target runs before the clients start, on an idle 32-core Xeon VM at 2.8 GHz. The latencies are from one checked run, with 0.2% of the CPU time stolen; the invariants held, and no lease was lost.
+The cores and the marks are from a second run through the first move, with 3% stolen. That build wrote [counters for each 100 ms](stale-notices.md#method) while `perf` sampled the machine.
+
+| | Measured | Limit, counted as in the first table |
+|---|---|---|
+| **Longest write** | **1,853 ms**; 125 ms outside the seed | 5 ms |
+| Typical write; slowest 1% | 7.2 ms; 115 ms | 2 ms; 4 ms |
+| Typical read; slowest 1% | 6.8 ms; 123 ms | 1.2 ms |
+| All steps, without the scripted waits | 74 s | 17 s |
+
+| Phase | Who finishes | 50% | 90% | Last | Write: typical; slowest 1%; longest, ms | Why the last were last |
+|---|---|---|---|---|---|---|
+| Before the seed | | | | | 4.9; 11; 25 | |
+| Seed: copy | 5 target nodes | 29.2 s | 29.2 s | 29.2 s | 7.2; 331; 1,853 for the whole seed | One commit. Every write over 60 ms of the checked run's seed fell in its first 3 s. |
+| Move of one group | 10,000 clients | 1.4 s | 2.4 s | 4.4 s | 10; 44; 125 | The scenario pauses 50 clients. |
+| Move of three groups | 30,000 clients | | | 7.9 s | 10; 26; 69 | Pacing |
+| Sync mode | | | | | 9.4; 23; 45 | |
+| Rollback | 40,000 clients | | | 10.5 s | 7.6; 20; 39 | Pacing |
+| Leader killed | | | | | 11; 19; 123 | |
+
+| Phase | Role | Computing | Sending | Disk | Memory | Scheduling | Idle cores of the machine |
+|---|---|---|---|---|---|---|---|
+| Before the seed | source | 6.0 | 2.0 | 0.4 | 0.6 | 1.1 | 12.1 |
+| | generators | 5.2 | 1.3 | 0.1 | 0.3 | 1.2 | |
+| Seed | source | 6.3 | 2.1 | 0.3 | 0.5 | 0.6 | 8.5 |
+| | target | 1.7 | 0.2 | 0.2 | 0.9 | 0.3 | |
+| | bridges | 0.4 | 0.2 | 0 | 0.1 | 0.1 | |
+| | generators | 5.7 | 1.4 | 0 | 0.3 | 1.0 | |
+
+So the longest write was a fault of coordination, not of capacity: [clients left healthy nodes](stale-notices.md). Everything below 125 ms is the machine being three quarters busy.
+
 ## What stands in the way
 
 The aim of twice the limit is missed by far: the median longest write on the idle machine is 137 ms, 27 times the limit.
