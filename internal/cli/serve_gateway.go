@@ -125,7 +125,6 @@ func serveStandaloneGateway(command *cobra.Command, options gatewayOptions) erro
 	if site.Name == "" {
 		site.Name = policy.Credentials.GetIdentity().Site
 	}
-	policy.IsGateway = true
 	if options.inheritedIdentity != "" {
 		if policy.Credentials == nil {
 			return errors.New("--inherited-identity needs --identity, or a plan with certs")

@@ -60,7 +60,7 @@ func readCredentials(directory string) (*Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Credentials{directory: directory, dialLimiter: newHandshakeLimiter(processorsPerSlot)}
+	c := &Credentials{directory: directory, dialLimiter: newDialLimiter()}
 	c.readKeys = func(previous *keySet) (*keySet, error) {
 		keys, err := readKeySet(directory, previous)
 		if err == nil && previous != nil {

@@ -1,7 +1,6 @@
 package security
 
 import (
-	"cmp"
 	"container/list"
 	"context"
 	"runtime"
@@ -10,73 +9,83 @@ import (
 )
 
 const (
-	// A process with other work gives handshakes one processor of processorsPerSlot.
-	processorsPerSlot = 4
-	// A gateway gives them more, because the clients of a failed one wait for theirs.
-	gatewayProcessorsPerSlot = 2
+	// Handshakes get one processor of processorsPerSlot. A listener whose process keeps up with its input gives them
+	// one of spareProcessorsPerSlot, because the clients of a failed server wait for theirs.
+	processorsPerSlot, spareProcessorsPerSlot = 4, 2
 	// A slot rests once it owes minRest, which a timer can measure. maxRest bounds the effect of a descheduled
 	// handshake.
 	minRest, maxRest = 2 * time.Millisecond, 10 * time.Millisecond
+	// Once a handshake has waited maxOrderedWait to start, its client has probably dialed another server.
+	maxOrderedWait = time.Second
 )
 
 // handshakeLimiter keeps handshakes from using more than their share of the processors. A handshake
 // holds a slot only while it computes, so a peer that is slow or unresponsive delays no other.
 //
-// A free slot goes to the started handshake that has waited longest, or else to the newest
-// handshake: in a long queue the clients of the oldest ones have already timed out.
+// A free slot goes to the started handshake that has waited longest, or else to the oldest new one. Beyond
+// maxOrderedWait it goes to the newest, so that a long queue does not work only for clients that have left.
+// See journal/failover-at-peak.md.
 type handshakeLimiter struct {
-	// restFactor is how long the only slot of a process with few processors stays unused, for each unit of time that it
-	// was held.
-	restFactor float64
+	// getShare returns the number of processors that handshakes may use now. Below 1, the only slot rests between uses.
+	getShare func() float64
 
 	mutex     sync.Mutex
-	freeCount int
+	heldCount int
 	owedRest  time.Duration
-	// The lists hold a chan struct{} for each waiter, which is closed to give it a slot.
+	// The lists hold a *slotWaiter for each waiting handshake.
 	started, unstarted list.List
 }
 
-func newHandshakeLimiter(processorsPerSlot int) *handshakeLimiter {
-	processorCount := runtime.GOMAXPROCS(0)
-	return &handshakeLimiter{
-		freeCount:  max(1, processorCount/processorsPerSlot),
-		restFactor: max(0, float64(processorsPerSlot)/float64(processorCount)-1),
-	}
+type slotWaiter struct {
+	queuedAt time.Time
+	// granted is closed to give the waiter a slot.
+	granted chan struct{}
+}
+
+func newDialLimiter() *handshakeLimiter {
+	share := float64(runtime.GOMAXPROCS(0)) / processorsPerSlot
+	return &handshakeLimiter{getShare: func() float64 { return share }}
+}
+
+func newListenerLimiter(processorCount int, getInputLag func() time.Duration) *handshakeLimiter {
+	return &handshakeLimiter{getShare: func() float64 {
+		if getInputLag() > 0 {
+			return float64(processorCount) / processorsPerSlot
+		}
+		return float64(processorCount) / spareProcessorsPerSlot
+	}}
 }
 
 func (l *handshakeLimiter) acquire(ctx context.Context, isStarted bool) error {
-	l.mutex.Lock()
-	if l.freeCount > 0 {
-		l.freeCount--
-		l.mutex.Unlock()
-		return nil
-	}
-	waiters, granted := &l.unstarted, make(chan struct{})
+	waiters, waiter := &l.unstarted, &slotWaiter{queuedAt: time.Now(), granted: make(chan struct{})}
 	if isStarted {
 		waiters = &l.started
 	}
-	waiter := waiters.PushBack(granted)
+	l.mutex.Lock()
+	element := waiters.PushBack(waiter)
+	l.grantSlots()
 	l.mutex.Unlock()
 	select {
-	case <-granted:
+	case <-waiter.granted:
 		return nil
 	case <-ctx.Done():
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	select {
-	case <-granted:
+	case <-waiter.granted:
 		return nil
 	default:
-		waiters.Remove(waiter)
+		waiters.Remove(element)
 		return ctx.Err()
 	}
 }
 
 // releaseAfterRest releases a slot that was held for heldDuration. It does not block.
 func (l *handshakeLimiter) releaseAfterRest(heldDuration time.Duration) {
+	restFactor := max(0, 1/l.getShare()-1)
 	l.mutex.Lock()
-	rest := min(l.owedRest+time.Duration(l.restFactor*float64(heldDuration)), maxRest)
+	rest := min(l.owedRest+time.Duration(restFactor*float64(heldDuration)), maxRest)
 	l.owedRest = rest
 	if rest >= minRest {
 		l.owedRest = 0
@@ -92,14 +101,25 @@ func (l *handshakeLimiter) releaseAfterRest(heldDuration time.Duration) {
 func (l *handshakeLimiter) release() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	next := cmp.Or(l.started.Front(), l.unstarted.Back())
-	if next == nil {
-		l.freeCount++
-		return
+	l.heldCount--
+	l.grantSlots()
+}
+
+// grantSlots gives each free slot to a waiter. The caller holds the mutex.
+func (l *handshakeLimiter) grantSlots() {
+	for slotCount := max(1, int(l.getShare())); l.heldCount < slotCount; l.heldCount++ {
+		waiters, next := &l.started, l.started.Front()
+		if next == nil {
+			waiters, next = &l.unstarted, l.unstarted.Front()
+			if next == nil {
+				return
+			}
+			if time.Since(next.Value.(*slotWaiter).queuedAt) > maxOrderedWait {
+				next = l.unstarted.Back()
+			}
+		}
+		close(waiters.Remove(next).(*slotWaiter).granted)
 	}
-	// Remove does nothing to a list that does not hold next.
-	l.started.Remove(next)
-	close(l.unstarted.Remove(next).(chan struct{}))
 }
 
 // HasDialBacklog reports whether any dial with c, which may be nil, waits for this process to compute its handshake.

@@ -8,10 +8,13 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
 	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/zorvanne/cutover/internal/network/socket"
 )
 
 // Protocol is the application protocol that a listener negotiates with standard clients.
@@ -29,8 +32,6 @@ type Policy struct {
 	Credentials *Credentials
 	// Insecure allows plaintext beyond loopback.
 	Insecure bool
-	// IsGateway is true in a dedicated gateway, which has no Raft group to protect from handshakes.
-	IsGateway bool
 	// BindHost, unless empty, replaces the host of every address that Listen gets.
 	BindHost string
 	// Logger receives refused handshakes. Nil means slog.Default.
@@ -114,10 +115,7 @@ func (p Policy) WrapListener(raw net.Listener, protocol Protocol, accepted ...Id
 	if p.Logger == nil {
 		p.Logger = slog.Default()
 	}
-	limiter := newHandshakeLimiter(processorsPerSlot)
-	if p.IsGateway {
-		limiter = newHandshakeLimiter(gatewayProcessorsPerSlot)
-	}
+	limiter := newListenerLimiter(runtime.GOMAXPROCS(0), socket.GetInputLag)
 	return &listener{
 		Listener: raw, policy: p, config: config, limiter: limiter, refusalLog: rate.Sometimes{Interval: time.Second},
 	}
