@@ -122,6 +122,13 @@ func (r *Router) hasPendingDial(index int) bool {
 	return slices.ContainsFunc(r.sessions, func(s *Session) bool { return s.Cluster == index && !s.open })
 }
 
+// hasAcceptedDial reports whether a host of a cluster has accepted a dial that is still in its handshake.
+func (r *Router) hasAcceptedDial(index int) bool {
+	return slices.ContainsFunc(r.sessions, func(s *Session) bool {
+		return s.Cluster == index && !s.open && s.isConnected
+	})
+}
+
 func (r *Router) isLatestDialUnaccepted(index int) bool {
 	for _, s := range slices.Backward(r.sessions) {
 		if s.Cluster == index {
@@ -187,6 +194,10 @@ func (r *Router) getFailoverDemand(index int) demand {
 		return demandNone
 	}
 	switch {
+	case r.isUnusableFallback(best) && r.hasAcceptedDial(r.getAssignedCluster()) &&
+		!r.hasPassed(r.degradedAt.Add(acceptedDialInterval)):
+		// Its cluster's other nodes probably say the same, and each handshake delays the one that is needed.
+		return demandNone
 	case bestHealth < healthElecting && overallHealth < healthServing && r.mayFallBack(r.degradedAt):
 		return demandUrgent
 	case r.needsIdleSession(index) && best == nil && r.getHealth(r.active) < healthServing:

@@ -20,6 +20,9 @@ func (r *Router) refreshNotices() {
 
 func (r *Router) needsNewNotice(s *Session) bool {
 	switch {
+	case r.isUnusableFallback(s):
+		// A seed may have ended.
+		return true
 	case !s.open || s.unresponsive || r.active == nil:
 		return false
 	case s == r.active:
@@ -29,6 +32,12 @@ func (r *Router) needsNewNotice(s *Session) bool {
 	// A move follows the end of a seed.
 	return !s.Notice.Serving && s.Notice.Assignment.Epoch < r.assignment.Epoch && r.isAssigned(s.Cluster) &&
 		!r.isAssigned(r.active.Cluster)
+}
+
+// isUnusableFallback reports whether the client would fall back to s, which may be nil, if its node held data.
+func (r *Router) isUnusableFallback(s *Session) bool {
+	return s != nil && !r.degradedAt.IsZero() && s != r.active && s.open && !s.unresponsive && !s.Notice.Serving &&
+		s.Notice.Assignment.Epoch == 0 && !r.isAssigned(s.Cluster) && r.mayFallBack(r.degradedAt)
 }
 
 // isAwaitingNotice reports whether the answer to refreshNotices may still come on s, which may be nil.

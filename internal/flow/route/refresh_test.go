@@ -56,3 +56,35 @@ func TestMoveBeforeTheTargetAnnouncesItsDataCausesNoDial(t *testing.T) {
 		s.requireTrue(s.dialCount == 0, "%d dials, expected none", s.dialCount)
 	}
 }
+
+func TestSlowHandshakeAfterAFailureCausesNoDialToAnEmptyTarget(t *testing.T) {
+	for seed := range uint64(50) {
+		s := startBeforeSeed(t, seed)
+		s.setCluster(0, simulatedNode{epoch: 1, maxDelay: time.Second})
+		s.getActiveNode().paused = true
+		s.startRequest()
+		s.runUntil(time.Second, "the client dials", func() bool { return s.dialCount > 0 })
+		s.runFor(tickInterval)
+		s.setCluster(0, simulatedNode{epoch: 1})
+		s.getActiveNode().paused = true
+		s.runUntil(time.Second, "the request is answered", func() bool { return len(s.requests) == 0 })
+		s.requireTrue(s.router.clusters[1].totalDialCount == 1, "%d dials to the target, expected only the first",
+			s.router.clusters[1].totalDialCount)
+	}
+}
+
+func TestFallbackToATargetThatHasNotAnnouncedItsDataCausesNoDial(t *testing.T) {
+	for seed := range uint64(50) {
+		s := startBeforeSeed(t, seed)
+		s.linked = true
+		s.setCluster(0, simulatedNode{epoch: 2})
+		s.setCluster(1, simulatedNode{epoch: 2, unseeded: true})
+		s.runFor(time.Second)
+		s.setCluster(1, simulatedNode{epoch: 2, defersNotices: true})
+		s.setCluster(0, simulatedNode{epoch: 2, paused: true})
+		s.startRequest()
+		s.runUntil(time.Second, "the request is answered", func() bool { return len(s.requests) == 0 })
+		s.requireTrue(s.router.clusters[1].totalDialCount == 1, "%d dials to the target, expected only the first",
+			s.router.clusters[1].totalDialCount)
+	}
+}
