@@ -176,7 +176,7 @@ func (r *Router) HandleGatewayClose(now time.Time, id GatewayID) {
 		return
 	}
 	r.now = now
-	if g.standby.removeConnection(c) {
+	if g.standby.removeConnection(c, now) {
 		return
 	}
 	if !c.isOpen || now.Sub(c.dialedAt) < stableSessionAge {
@@ -383,7 +383,7 @@ func (r *Router) closeSurplusGateways() {
 // closeGateway requires that c has no session.
 func (r *Router) closeGateway(c *gatewayConnection) {
 	r.actions = append(r.actions, Action{Kind: CloseGateway, Gateway: c.id})
-	if !r.gateways.standby.removeConnection(c) {
+	if !r.gateways.standby.removeConnection(c, r.now) {
 		r.gateways.removeConnection(c)
 	}
 }

@@ -20,6 +20,8 @@ type standbyRoute struct {
 	dialCount int
 	// refusalCount counts the handshakes in a row that gave no standby connection.
 	refusalCount int
+	// wasRefused is true if the gateway of the latest dial has accepted it and then ended it before any timeout.
+	wasRefused bool
 }
 
 func (s *standbyRoute) findConnection(id GatewayID) *gatewayConnection {
@@ -32,14 +34,14 @@ func (s *standbyRoute) findConnection(id GatewayID) *gatewayConnection {
 }
 
 // removeConnection reports whether c was a standby connection.
-func (s *standbyRoute) removeConnection(c *gatewayConnection) bool {
+func (s *standbyRoute) removeConnection(c *gatewayConnection, now time.Time) bool {
 	switch c {
 	case s.ready:
 		s.ready, s.dialAt, s.dialCount = nil, time.Time{}, 0
 	case s.pending:
-		s.pending = nil
+		s.pending, s.wasRefused = nil, false
 		if c.isConnected && !c.isOpen {
-			s.refusalCount++
+			s.refusalCount, s.wasRefused = s.refusalCount+1, now.Sub(c.dialedAt) < maxHandshakeDuration
 		}
 	default:
 		return false
@@ -51,7 +53,7 @@ func (s *standbyRoute) removeConnection(c *gatewayConnection) bool {
 func (r *Router) activateStandby() {
 	g := &r.gateways
 	c := g.standby.ready
-	g.standby.removeConnection(c)
+	g.standby.removeConnection(c, r.now)
 	*c = gatewayConnection{
 		id: c.id, endpoint: c.endpoint, state: c.state, isTrial: true, wasStandby: true, dialedAt: r.now,
 	}
@@ -140,7 +142,8 @@ func (r *Router) maintainStandby() {
 		return
 	}
 	// A handshake would add to an overload.
-	if s.dialAt.IsZero() || r.hasPassed(s.dialAt) && (r.active.flow.Delay > 0 || g.current.state.IsSlow) {
+	if s.dialAt.IsZero() || r.hasPassed(s.dialAt) &&
+		(r.active.flow.Delay > 0 || g.current.state.IsSlow || r.inputLag > 0) {
 		s.dialAt = r.now.Add(r.drawStandbyDelay(betterCount))
 	}
 	if r.hasPassed(s.dialAt) {
@@ -151,10 +154,11 @@ func (r *Router) maintainStandby() {
 	}
 }
 
-// drawStandbyDelay is short only until a client without a standby connection has tried each of betterCount gateways.
+// drawStandbyDelay is short only until a client without a standby connection has tried each of betterCount gateways, or
+// one has refused it. The gateways carry equal loads, so the others are full too, and a refusal costs a handshake.
 func (r *Router) drawStandbyDelay(betterCount int) time.Duration {
 	s := &r.gateways.standby
-	if s.ready == nil && s.dialCount < betterCount {
+	if s.ready == nil && s.dialCount < betterCount && !s.wasRefused {
 		return r.drawMoveDelay()
 	}
 	return (minRebalanceDelay + r.drawJitter(rebalanceDelayJitter)) << min(s.refusalCount, maxStandbyDoublings)

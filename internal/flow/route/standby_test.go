@@ -174,3 +174,16 @@ func TestRequestsLeaveAnAbandonedGatewayThatStillAnswers(t *testing.T) {
 	m.runUntil(200*time.Millisecond, "another gateway serves", func() bool { return m.getActiveGateway() != first })
 	m.requireTrue(len(previous.sendTimes) == 0, "%d requests remain on the slow gateway", len(previous.sendTimes))
 }
+
+func TestClientThatOneGatewayRefusesAStandbyDoesNotAskTheOthersAtOnce(t *testing.T) {
+	for seed := range uint64(modelSeedCount) {
+		m := newSiteModel(t, seed, 4)
+		m.notice.SessionCount, m.isIdle = 100, true
+		for _, g := range m.gateways {
+			g.isFull = true
+		}
+		m.startClient([]string{"g:0", "g:1", "g:2", "g:3"})
+		m.runFor(2 * minRebalanceDelay)
+		m.requireTrue(m.standbyDialCount == 1, "%d standby dials, expected 1", m.standbyDialCount)
+	}
+}

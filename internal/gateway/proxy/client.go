@@ -7,6 +7,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/internal/wire/mux/muxserver"
 	"github.com/zorvanne/cutover/kv"
@@ -48,6 +49,8 @@ func newClient(p *Proxy, connection muxserver.ProxyConnection) *client {
 
 // Start implements muxserver.ProxyClient.
 func (c *client) Start() {
+	// The handshakes of a failed gateway's clients may need more descriptors than standby connections leave.
+	network.SetReplaceable(c.connection.Peer.Conn, c.connection.IsStandby)
 	c.isStarted.Store(true)
 	c.proxy.heartbeats.RecordActivity(&c.heartbeat)
 	c.proxy.heartbeats.SetActive(&c.heartbeat, true)

@@ -3,10 +3,13 @@ package proxy
 import (
 	"maps"
 	"slices"
+
+	"github.com/zorvanne/cutover/internal/network"
 )
 
 // activate precedes the first session of a standby connection.
 func (c *client) activate() {
+	network.SetReplaceable(c.connection.Peer.Conn, false)
 	p := c.proxy
 	p.mutex.Lock()
 	if _, isStandby := p.standbys[c]; isStandby {

@@ -1,10 +1,14 @@
 package proxy_test
 
 import (
+	"errors"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -70,4 +74,26 @@ func TestEvictionAndDrainCloseOnlyStandbyConnections(t *testing.T) {
 	drained := dialStandby(t, gateway.address, func() {})
 	gateway.Drain(newContext(t))
 	waitUntil(t, "the standby connection is closed", func() bool { return drained.Err() != nil })
+}
+
+// The test is not parallel, because it lowers the descriptor limit of the process while it opens the listener.
+func TestFullListenerReplacesOnlyStandbyConnections(t *testing.T) {
+	const descriptorCount, maxConnectionCount = 384, 256
+	node := startNode(t, codec.V2)
+	var original syscall.Rlimit
+	testsupport.RequireNoError(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original))
+	testsupport.RequireNoError(t,
+		syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: descriptorCount, Max: original.Max}))
+	listener, err := network.ClassClient.Listen("127.0.0.1:0")
+	testsupport.RequireNoError(t, errors.Join(err, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)))
+	gateway := startGatewayOn(t, listener, budget.DefaultLimits, newConfig(node))
+	session, _ := openSession(t, dialStandby(t, gateway.address, func() {}), node, kv.Hello{})
+	for range maxConnectionCount - 1 {
+		dialStandby(t, gateway.address, func() {})
+	}
+	dialGateway(t, gateway.address, nil)
+	waitUntil(t, "a standby connection is replaced", func() bool {
+		return gateway.CountStandbys() < maxConnectionCount-1
+	})
+	requireEcho(t, session, []byte("value"))
 }

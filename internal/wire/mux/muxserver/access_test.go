@@ -44,10 +44,10 @@ func TestStandbyConnectionsLeaveRoomForClients(t *testing.T) {
 		isStandby                          bool
 		expectedCode                       kv.Code
 	}{
-		{74, 0, true, kv.CodeUnavailable},
-		{74, 0, false, kv.CodeUnavailable},
-		{75, 0, true, kv.CodeLimitExceeded},
-		{75, 1, false, kv.CodeUnavailable},
+		{93, 0, true, kv.CodeUnavailable},
+		{96, 0, false, kv.CodeUnavailable},
+		{94, 0, true, kv.CodeLimitExceeded},
+		{97, 1, false, kv.CodeUnavailable},
 	} {
 		proxy := new(evictionCounter)
 		server := NewServer(codec.V1, Backend{Proxy: proxy})

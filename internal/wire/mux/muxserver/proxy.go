@@ -8,6 +8,11 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
+// Standby connections must never cause a refusal of another, so they leave 1/standbyReserveDivisor of the limit unused.
+// Other connections evict them only from 1/evictionReserveDivisor on: while a failed gateway's clients dial, the rest
+// of them are about to activate theirs. See journal/standby-connections.md.
+const standbyReserveDivisor, evictionReserveDivisor = 16, 32
+
 // Proxy carries the sessions of clients to nodes. A gateway has one.
 type Proxy interface {
 	// OpenClient takes a client's connection, and returns the state for its FrameAccept. It must send nothing before
@@ -52,13 +57,12 @@ func (c *connection) openProxyClient(isStandby bool) (*mux.GatewayState, error) 
 		return nil, kv.NewError(kv.CodePermissionDenied,
 			"%s is not permitted to open sessions through a gateway; only a client is", peer.Identity)
 	}
-	// Standby connections must never cause a refusal of another, so they leave a quarter of the limit unused.
-	if server.clientCount.Load() >= server.maxClientCount/4*3 {
-		if isStandby {
-			return nil, kv.NewError(kv.CodeLimitExceeded,
-				"the gateway accepts no standby connection above three quarters of its limit of %d connections",
-				server.maxClientCount)
-		}
+	switch freeCount := server.maxClientCount - server.clientCount.Load(); {
+	case isStandby && freeCount <= server.maxClientCount/standbyReserveDivisor:
+		return nil, kv.NewError(kv.CodeLimitExceeded,
+			"the gateway accepts no standby connection in the last 1/%d of its limit of %d connections",
+			standbyReserveDivisor, server.maxClientCount)
+	case freeCount <= server.maxClientCount/evictionReserveDivisor:
 		server.backend.Proxy.EvictStandby()
 	}
 	if err := server.AdmitClient(peer); err != nil {
