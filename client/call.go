@@ -213,18 +213,12 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 		k.request.Timeout = max(deadline.Sub(now), 1)
 	}
 	rerouted := k.getRerouted(s)
-	s.attemptCount++
-	if s.attemptCount == 1 {
-		s.checkTimer.Reset(c.router.GetCheckDelay(s.id))
-	}
+	c.beginAttempt(s, now)
 	c.mutex.Unlock()
 	response, err := s.connection.DoUntil(ctx, rerouted, &k.request)
 	endedAt := time.Now()
 	c.mutex.Lock()
-	s.attemptCount--
-	if s.attemptCount == 0 {
-		s.checkTimer.Stop()
-	}
+	defer c.endAttempt(s, endedAt)
 	c.router.ReleaseSession(endedAt, s.id, now)
 	if err == nil {
 		c.router.HandleReply(endedAt, s.id, now)

@@ -42,10 +42,14 @@ type Client struct {
 
 	router    *route.Router
 	stepTimer *time.Timer
-	// stepAt is when stepTimer fires, or zero.
-	stepAt   time.Time
-	sessions []*session
-	gateways []*gatewayConnection
+	// stepAt is when the router needs its next step, and checkAt when the attempts that began after the last one do.
+	// stepTimer fires at the earlier, which is timerAt. Each may be zero.
+	stepAt, checkAt, timerAt time.Time
+	attemptCount             int
+	// lastFound is the latest result of findSession, or nil.
+	lastFound *session
+	sessions  []*session
+	gateways  []*gatewayConnection
 	// changed signals a change to a session.
 	changed signal
 	// sessionErr is the latest failure of a session or its dial, and gatewayErr that of a connection to a gateway.

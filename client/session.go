@@ -33,11 +33,9 @@ type session struct {
 	connection connection
 	removed    bool
 
-	// rerouted is closed, and replaced, to end the attempts in progress. checkTimer runs while attemptCount is
-	// positive.
+	// rerouted is closed, and replaced, to end the attempts in progress.
 	rerouted     chan struct{}
 	attemptCount int
-	checkTimer   *time.Timer
 	// renewalsRerouted replaces rerouted for renewals.
 	renewalsRerouted chan struct{}
 	// firstUsedAt is when the router first chose the session for a call or for watches, or zero.
@@ -60,8 +58,12 @@ type session struct {
 }
 
 func (c *Client) findSession(id route.SessionID) *session {
+	if s := c.lastFound; s != nil && s.id == id {
+		return s
+	}
 	for _, s := range c.sessions {
 		if s.id == id {
+			c.lastFound = s
 			return s
 		}
 	}
@@ -73,8 +75,68 @@ func (c *Client) handleStepTimer() {
 	runtime.Gosched()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.stepAt = time.Time{}
-	c.stepRouter(time.Now())
+	c.timerAt = time.Time{}
+	c.stepRouterIfDue(time.Now())
+}
+
+// stepRouterIfDue is stepRouter after the events that route.Router.SkipStep allows.
+func (c *Client) stepRouterIfDue(now time.Time) {
+	if c.skipStep(now) {
+		c.resetStepTimer()
+	} else {
+		c.stepRouter(now)
+	}
+}
+
+// skipStep reports whether the router needs no step now, and then updates stepAt.
+func (c *Client) skipStep(now time.Time) bool {
+	if !c.checkAt.IsZero() && !now.Before(c.checkAt) || c.config.GetTopology != nil {
+		return false
+	}
+	c.router.HandleInputLag(socket.GetInputLag())
+	stepAt, isSkipped := c.router.SkipStep(now)
+	if isSkipped {
+		c.stepAt = stepAt
+	}
+	return isSkipped
+}
+
+// beginAttempt records a request that s has acquired at now.
+func (c *Client) beginAttempt(s *session, now time.Time) {
+	c.attemptCount++
+	if s.attemptCount++; s.attemptCount == 1 {
+		c.checkAt = getEarlier(c.checkAt, now.Add(c.router.GetCheckDelay(s.id)))
+		c.resetStepTimer()
+	}
+}
+
+// endAttempt follows the router's record of the result.
+func (c *Client) endAttempt(s *session, now time.Time) {
+	s.attemptCount--
+	if c.attemptCount--; c.attemptCount == 0 {
+		c.checkAt = time.Time{}
+		c.skipStep(now)
+		c.resetStepTimer()
+	}
+}
+
+func (c *Client) resetStepTimer() {
+	// Resetting a timer that is nearly due makes the runtime scan all its timers then.
+	at := getEarlier(c.stepAt, c.checkAt)
+	if at.IsZero() || c.closed {
+		c.stepTimer.Stop()
+	} else if !at.Equal(c.timerAt) {
+		c.stepTimer.Reset(time.Until(at))
+	}
+	c.timerAt = at
+}
+
+// getEarlier takes the zero time for never.
+func getEarlier(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
 }
 
 // stepRouter executes the router's decisions and schedules its next step.
@@ -99,13 +161,8 @@ func (c *Client) stepRouter(now time.Time) {
 		if c.reportCaughtUp() {
 			continue
 		}
-		// Resetting a timer that is nearly due makes the runtime scan all its timers then.
-		if stepAt.IsZero() {
-			c.stepTimer.Stop()
-		} else if !stepAt.Equal(c.stepAt) {
-			c.stepTimer.Reset(time.Until(stepAt))
-		}
-		c.stepAt = stepAt
+		c.stepAt, c.checkAt = stepAt, time.Time{}
+		c.resetStepTimer()
 		return
 	}
 }
@@ -188,9 +245,7 @@ func (c *Client) startSession(action route.Action) {
 		id: action.Session, cluster: action.Cluster, target: action.Target, gateway: c.findGateway(action.Gateway),
 		cancel: cancel,
 	}
-	s.rerouted, s.checkTimer = make(chan struct{}), time.AfterFunc(time.Hour, c.handleStepTimer)
-	s.checkTimer.Stop()
-	s.renewalsRerouted = make(chan struct{})
+	s.rerouted, s.renewalsRerouted = make(chan struct{}), make(chan struct{})
 	c.sessions = append(c.sessions, s)
 	hello := kv.Hello{
 		Client: c.id, Group: c.config.Group, Unmanaged: c.config.IsForwarder, IdleInterval: route.IdleInterval,
@@ -281,7 +336,11 @@ func (c *Client) receiveUpdates(ctx context.Context, s *session, resume func()) 
 			c.router.HandleTopology(now, update.Topology)
 		}
 		ready, err = c.applyUpdate(s, update, ready[:0])
-		c.stepRouter(now)
+		if update.Notice != nil || update.Topology != nil {
+			c.stepRouter(now)
+		} else {
+			c.stepRouterIfDue(now)
+		}
 		c.mutex.Unlock()
 		notifyWatches(ready)
 		clear(ready)
@@ -312,7 +371,7 @@ func (c *Client) failSession(s *session, err error) {
 }
 
 func (c *Client) removeSession(s *session) {
-	s.removed = true
+	s.removed, c.lastFound = true, nil
 	s.cancel()
 	c.sessions = slices.DeleteFunc(c.sessions, func(other *session) bool { return other == s })
 	c.detachWatches(s)

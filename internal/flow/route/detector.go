@@ -62,6 +62,9 @@ func (r *Router) HandleFlow(id SessionID, flow kv.Flow) {
 	if s := r.findSession(id); s != nil {
 		flow.Credit, flow.HeartbeatInterval = min(max(flow.Credit, 1), kv.MaxCredit),
 			min(flow.HeartbeatInterval, kv.MaxHeartbeatInterval)
+		if s != r.active || flow.ShouldLeave != s.flow.ShouldLeave {
+			r.steady.endsAt = time.Time{}
+		}
 		s.flow = flow
 	}
 }
@@ -195,25 +198,26 @@ func (r *Router) detectFailures() {
 		if s == r.active && s.isLateAlone() {
 			r.compareDelays(s)
 		}
-		var deadline time.Time
-		switch {
-		case r.isAttached(s):
-			deadline = getLater(getLater(s.receivedAt, s.dataAt),
-				s.attachedAt).Add(s.flow.HeartbeatInterval + responseTimeout)
-		case s.isProbed:
-			// A move to the cluster of a suspect session waits until that is replaced, which must not take
-			// IdleInterval.
-			deadline = getLater(s.probedAt, s.dataAt).Add(suspectTimeout)
-		default:
-			deadline = getLater(s.receivedAt, s.dataAt).Add(IdleInterval + kv.IdleHeartbeatInterval + responseTimeout)
-		}
-		if s.isBlocked || r.hasPassed(deadline.Add(margin)) {
+		if s.isBlocked || r.isSilent(s) {
 			s.unresponsive, s.unresponsiveAt = true, r.now
 			if r.isAttached(s) && !s.isBlocked {
 				r.markSecondariesUnresponsive(s)
 			}
 		}
 	}
+}
+
+// getSilenceDeadline returns when s becomes unresponsive without another message.
+func (r *Router) getSilenceDeadline(s *Session) time.Time {
+	since, timeout := s.receivedAt, IdleInterval+kv.IdleHeartbeatInterval+responseTimeout
+	switch {
+	case r.isAttached(s):
+		since, timeout = getLater(since, s.attachedAt), s.flow.HeartbeatInterval+responseTimeout
+	case s.isProbed:
+		// A move to the cluster of a suspect session waits until that is replaced, which must not take IdleInterval.
+		since, timeout = s.probedAt, suspectTimeout
+	}
+	return getLater(since, s.dataAt).Add(timeout + r.getMargin(s))
 }
 
 // markSecondariesUnresponsive keeps the watches of failed from waiting for a second timeout on another session to the

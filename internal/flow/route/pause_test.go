@@ -115,6 +115,7 @@ func TestDialDuringAPartitionIsOneSampleOfDelay(t *testing.T) {
 	s.nodes[0][endpoint].paused = true
 	dialed := s.router.findSession(s.router.dialEndpoint(0, endpoint))
 	s.router.clusters[0].rebalanceID = dialed.ID
+	s.stepRouter()
 	s.runFor(dialTimeout / 2)
 	s.nodes[0][endpoint].paused = false
 	s.advanceTick()

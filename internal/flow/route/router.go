@@ -126,6 +126,7 @@ type Router struct {
 	now time.Time
 	// deadline is the earliest future time that the current Step has compared with now.
 	deadline time.Time
+	steady   steadyState
 	actions  []Action
 }
 
@@ -219,7 +220,7 @@ func (r *Router) HandleClose(now time.Time, id SessionID) {
 // Step returns what to do now, and when to call Step again if nothing happens;
 // a zero time means never. The actions are valid until the next call on r.
 func (r *Router) Step(now time.Time) (actions []Action, stepAt time.Time) {
-	r.now, r.deadline = now, time.Time{}
+	r.now, r.deadline, r.steady = now, time.Time{}, steadyState{}
 	r.detectFailures()
 	r.maintainPath()
 	r.followTopology()
@@ -238,6 +239,7 @@ func (r *Router) Step(now time.Time) (actions []Action, stepAt time.Time) {
 		r.rebalanceCluster(index)
 	}
 	r.sendReports()
+	r.recordSteadyState()
 	actions, r.actions = r.actions, r.actions[:0]
 	return actions, r.deadline
 }

@@ -130,6 +130,10 @@ func (r *Router) findBest(cluster int) (*Session, health) {
 }
 
 func (r *Router) findSession(id SessionID) *Session {
+	// This saves most calls two cache misses.
+	if r.active != nil && r.active.ID == id {
+		return r.active
+	}
 	for _, s := range r.sessions {
 		if s.ID == id {
 			return s

@@ -78,6 +78,7 @@ type simulation struct {
 	router     *Router
 	now        time.Time
 	stepAt     time.Time
+	isCheckDue bool
 	nodes      [2][nodeCount]simulatedNode
 	assignment kv.Assignment
 	linked     bool
@@ -93,6 +94,7 @@ type simulation struct {
 	meter                 inputlag.Meter
 	markerAt, minInputLag time.Duration
 
+	stepCount                          int
 	dialCount, attachCount, copyCount  int
 	probeCount, pingCount, reportCount int
 	maxLatency                         time.Duration
@@ -189,7 +191,7 @@ func (s *simulation) advanceTick() {
 	if now := time.Duration(s.now.UnixNano()); now >= s.markerAt {
 		s.markerAt = s.meter.RecordMarker(now, now)
 	}
-	if !s.stepAt.IsZero() && !s.now.Before(s.stepAt) {
+	if !s.stepAt.IsZero() && !s.now.Before(s.stepAt) && !s.skipStep() {
 		s.stepRouter()
 	}
 }
@@ -207,7 +209,7 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 		return
 	}
 	if !session.checkAt.IsZero() && !s.now.Before(session.checkAt) {
-		session.checkAt, s.stepAt = time.Time{}, s.now
+		session.checkAt, s.stepAt, s.isCheckDue = time.Time{}, s.now, true
 	}
 	if node.paused {
 		return
@@ -254,7 +256,9 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 		if update.caughtUp {
 			s.router.HandleCaughtUp(session.id, true)
 		}
-		s.stepRouter()
+		if update.notice != nil || !s.skipStep() {
+			s.stepRouter()
+		}
 	}
 }
 
@@ -291,6 +295,7 @@ func (s *simulation) advanceRequest(request *simulatedRequest) (done bool) {
 	}
 	s.endAttempt(session, request)
 	s.router.HandleReply(s.now, session.id, request.sentAt)
+	s.skipStep()
 	s.maxLatency = max(s.maxLatency, s.now.Sub(request.startedAt))
 	return true
 }
@@ -304,9 +309,53 @@ func (s *simulation) endAttempt(session *simulatedSession, request *simulatedReq
 	}
 }
 
+func (s *simulation) reportInputLag() {
+	s.router.HandleInputLag(max(s.meter.GetLag(time.Duration(s.now.UnixNano())), s.minInputLag))
+}
+
+// skipStep calls SkipStep, and compares the result with a Step of a copy of the router.
+func (s *simulation) skipStep() bool {
+	if s.isCheckDue {
+		return false
+	}
+	s.reportInputLag()
+	stepAt, isSkipped := s.router.SkipStep(s.now)
+	if !isSkipped {
+		return false
+	}
+	actions, expectedAt := cloneRouter(s.router).Step(s.now)
+	s.requireTrue(len(actions) == 0, "SkipStep at %v has skipped the actions %+v", s.now, actions)
+	s.stepAt = stepAt
+	for _, session := range s.sessions {
+		if !session.checkAt.IsZero() && session.checkAt.Before(stepAt) {
+			stepAt = session.checkAt
+		}
+	}
+	// While the process is behind its input, the time of the next look depends on that of the previous one.
+	s.requireTrue(stepAt.After(s.now) && (!stepAt.After(expectedAt) || s.router.inputLag > 0),
+		"SkipStep at %v scheduled the next Step at %v, expected %v", s.now, stepAt, expectedAt)
+	return true
+}
+
+// cloneRouter copies a router without gateways.
+func cloneRouter(original *Router) *Router {
+	r := new(*original)
+	r.random, r.clusters, r.sessions, r.actions = rand.New(rand.NewPCG(1, 1)), slices.Clone(r.clusters), nil, nil
+	for _, session := range original.sessions {
+		clone := new(*session)
+		r.sessions = append(r.sessions, clone)
+		if session == original.active {
+			r.active = clone
+		}
+	}
+	return r
+}
+
 func (s *simulation) stepRouter() {
 	epoch := s.router.GetAssignment().Epoch
-	s.router.HandleInputLag(max(s.meter.GetLag(time.Duration(s.now.UnixNano())), s.minInputLag))
+	s.reportInputLag()
+	s.isCheckDue = false
+	s.stepCount++
 	actions, stepAt := s.router.Step(s.now)
 	s.requireTrue(stepAt.IsZero() || stepAt.After(s.now), "Step at %v scheduled the next at %v", s.now, stepAt)
 	s.stepAt = stepAt

@@ -1,0 +1,26 @@
+package route
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+func TestSteadyClientStepsOnlyForItsReports(t *testing.T) {
+	const duration = time.Minute
+	for seed := range testsupport.GetSeedCount(20) {
+		for _, requestInterval := range []time.Duration{duration, 700 * time.Millisecond} {
+			s := startSimulation(t, seed, seed%2 == 0)
+			s.stepCount = 0
+			for range duration / requestInterval {
+				s.startRequest()
+				s.runFor(requestInterval)
+			}
+			// A report takes three steps: one that sends it, the next, and one for an idle session's deadline.
+			maxCount := int(3 * (duration/reportInterval + 1))
+			s.requireTrue(s.stepCount <= maxCount, "%d steps in %v with a request every %v, expected at most %d",
+				s.stepCount, duration, requestInterval, maxCount)
+		}
+	}
+}
