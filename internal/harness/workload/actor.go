@@ -28,8 +28,9 @@ type actor struct {
 	// ctx ends when the actor crashes or the run is over.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// connected is closed once driver is set.
+	// connected is closed once driver is set. hasDriver says the same without a cache miss.
 	connected chan struct{}
+	hasDriver atomic.Bool
 	driver    driver
 	// credentials is nil for plaintext.
 	credentials *client.Credentials
@@ -73,9 +74,8 @@ func (a *actor) connect(ctx context.Context, group string) error {
 	if err != nil {
 		return err
 	}
-	a.driver = libraryDriver{library}
 	context.AfterFunc(a.ctx, library.Close)
-	close(a.connected)
+	a.setDriver(libraryDriver{library})
 	return nil
 }
 
@@ -97,26 +97,23 @@ func (a *actor) stop() {
 	a.cancel()
 }
 
-func (a *actor) isConnected() bool { return isClosed(a.connected) }
-
-func isClosed(signal <-chan struct{}) bool {
-	select {
-	case <-signal:
-		return true
-	default:
-		return false
-	}
+func (a *actor) setDriver(connected driver) {
+	a.driver = connected
+	a.hasDriver.Store(true)
+	close(a.connected)
 }
+
+func (a *actor) isConnected() bool { return a.hasDriver.Load() }
 
 // waitUntilRunning waits while the actor is connecting or paused. It returns false if the actor has ended.
 func (a *actor) waitUntilRunning() bool {
 	for a.ctx.Err() == nil {
 		signal := a.faults.getResumeSignal()
 		if signal == nil {
-			signal = a.connected
-			if isClosed(signal) {
+			if a.isConnected() {
 				return true
 			}
+			signal = a.connected
 		}
 		select {
 		case <-signal:

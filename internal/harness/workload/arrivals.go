@@ -135,7 +135,7 @@ func (s *Shard) dispatchArrival(load context.Context, arrival *stream, scheduled
 	clients := arrival.clients
 	if arrival.operation == nil {
 		slot := clients.slots[random.IntN(len(clients.slots))]
-		s.workers.runTask(load, func() { s.churnClient(slot) })
+		s.workers.runTask(func() { s.churnClient(slot) })
 		return
 	}
 	var a *actor
@@ -154,7 +154,7 @@ func (s *Shard) dispatchArrival(load context.Context, arrival *stream, scheduled
 		return
 	}
 	s.outstandingCount.Add(1)
-	s.workers.runTask(load, func() {
+	s.workers.runTask(func() {
 		defer s.outstandingCount.Add(-1)
 		if !s.overload.isExcused(scheduled) {
 			lateness := time.Since(scheduled)

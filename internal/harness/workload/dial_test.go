@@ -71,8 +71,8 @@ func (unresponsiveDriver) Do(ctx context.Context, _ *kv.Request) (*kv.Response, 
 
 func TestRequestTimeoutRunsFromTheScheduledTime(t *testing.T) {
 	a := newTestActor(t, plan.Site{})
-	a.driver, a.requestTimeout = unresponsiveDriver{}, time.Hour
-	close(a.connected)
+	a.requestTimeout = time.Hour
+	a.setDriver(unresponsiveDriver{})
 	call := history.Invocation{Type: history.Put, Keys: []history.Key{history.NewKey(0, 0)},
 		Scheduled: time.Now().Add(-time.Hour)}
 	if reply, _ := a.write(&call, []int{minValueBytes}); reply.Outcome != history.OutcomeUnknown {

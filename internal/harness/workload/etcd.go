@@ -68,9 +68,8 @@ func (a *actor) connectEtcd(_ context.Context, group string) error {
 	if err != nil {
 		return err
 	}
-	a.driver = d
 	context.AfterFunc(a.ctx, func() { _ = d.etcd.Close() })
-	close(a.connected)
+	a.setDriver(d)
 	return nil
 }
 

@@ -77,7 +77,7 @@ func newShard(ctx context.Context, config ShardConfig, historyDirectory string) 
 		config:       config, groups: map[string]*group{},
 	}
 	s.ctx, s.cancel = context.WithCancel(ctx)
-	s.stopArrivals, s.workers.tasks = func() {}, make(chan func())
+	s.stopArrivals, s.workers.pool.MaxIdleCount = func() {}, maxIdleWorkers
 	s.lateness.histogram = NewLatenessHistogram()
 	serials := &serialSource{shardIndex: uint64(config.Index), shardCount: uint64(config.Count)}
 	random := newRandom(config.Seed)
@@ -192,6 +192,7 @@ func (s *Shard) stopLoad() {
 	finished := make(chan struct{})
 	go func() {
 		s.workers.Wait()
+		s.workers.pool.Close()
 		close(finished)
 	}()
 	select {

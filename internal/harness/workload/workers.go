@@ -1,45 +1,27 @@
 package workload
 
 import (
-	"context"
 	"sync"
-	"sync/atomic"
+
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 )
 
-const maxIdleWorkers = 64
+// maxIdleWorkers covers the requests that a shard has in flight during a short stall.
+const maxIdleWorkers = 1024
 
 // workerPool starts each task at once. It reuses goroutines because growing a new
 // stack for every request costs more than recording it; see journal/load-generator.md.
 type workerPool struct {
+	// WaitGroup counts the tasks, and no idle worker.
 	sync.WaitGroup
-	// tasks is unbuffered, so a send succeeds only if a worker is idle.
-	tasks     chan func()
-	idleCount atomic.Int64
+	pool wakeup.Pool
 }
 
-// runTask never blocks. Idle workers end with ctx.
-func (p *workerPool) runTask(ctx context.Context, task func()) {
-	select {
-	case p.tasks <- task:
-	default:
-		p.Go(func() {
-			for ; task != nil; task = p.waitForTask(ctx) {
-				task()
-			}
-		})
-	}
-}
-
-// waitForTask returns nil if the worker should end.
-func (p *workerPool) waitForTask(ctx context.Context) func() {
-	defer p.idleCount.Add(-1)
-	if p.idleCount.Add(1) > maxIdleWorkers {
-		return nil
-	}
-	select {
-	case task := <-p.tasks:
-		return task
-	case <-ctx.Done():
-		return nil
-	}
+// runTask never blocks.
+func (p *workerPool) runTask(task func()) {
+	p.Add(1)
+	p.pool.StartTask(wakeup.TaskFunc(func() {
+		defer p.Done()
+		task()
+	}))
 }
