@@ -61,7 +61,7 @@ func (p *Payload) appendFragment(data []byte, remaining uint64) {
 	}
 }
 
-// IsDiscarded reports whether Assembler.Admit has refused the message, which then has only a size.
+// IsDiscarded reports whether ReadHooks.Admit has refused the message, which then has only a size.
 func (p *Payload) IsDiscarded() bool { return p.isDiscarded }
 
 // TransferMeter follows the arrival of a fragmented message.
@@ -78,29 +78,35 @@ type partialMessage struct {
 	meter TransferMeter
 }
 
-// Assembler joins the fragments of incoming messages.
-type Assembler struct {
+// ReadHooks are the reader's functions that an Assembler calls. They are an argument, because a stored method value
+// is one more object to miss in the cache.
+type ReadHooks struct {
+	// OnFrame is called for each frame.
+	OnFrame func(Frame)
 	// GetLimit returns the largest size of a message, or an error if header is not acceptable.
 	GetLimit func(header Header) (uint64, error)
 	// Admit, if set, decides at its first frame whether a message of size bytes is kept. The meter may be nil.
 	Admit func(header Header, size int) (meter TransferMeter, isAdmitted bool)
+}
 
+// Assembler joins the fragments of incoming messages.
+type Assembler struct {
 	partial map[Header]*partialMessage
 }
 
 // HasPartialMessage reports whether a fragmented message is arriving.
 func (a *Assembler) HasPartialMessage() bool { return len(a.partial) > 0 }
 
-func (a *Assembler) admitMessage(header Header, size int) (meter TransferMeter, isAdmitted bool) {
-	if a.Admit == nil {
+func (h ReadHooks) admitMessage(header Header, size int) (meter TransferMeter, isAdmitted bool) {
+	if h.Admit == nil {
 		return nil, true
 	}
-	return a.Admit(header, size)
+	return h.Admit(header, size)
 }
 
 // addFrame returns the payload of frame's message, and whether that is now complete.
 // It refuses an oversized message at its first fragment.
-func (a *Assembler) addFrame(frame Frame) (Payload, bool, error) {
+func (a *Assembler) addFrame(frame Frame, hooks ReadHooks) (Payload, bool, error) {
 	size := uint64(len(frame.Payload))
 	if size > MaxFragmentBytes || frame.Remaining > MaxReplyBytes {
 		return Payload{}, false, NewMalformedError("fragment has %d bytes and announces %d more", size, frame.Remaining)
@@ -110,14 +116,14 @@ func (a *Assembler) addFrame(frame Frame) (Payload, bool, error) {
 		current = a.partial[frame.Header]
 	}
 	if current == nil {
-		limit, err := a.GetLimit(frame.Header)
+		limit, err := hooks.GetLimit(frame.Header)
 		switch {
 		case err != nil:
 			return Payload{}, false, err
 		case size+frame.Remaining > limit:
 			return Payload{}, false, newTooLargeError("message", size+frame.Remaining, limit)
 		case frame.Remaining == 0:
-			if _, isAdmitted := a.admitMessage(frame.Header, int(size)); !isAdmitted {
+			if _, isAdmitted := hooks.admitMessage(frame.Header, int(size)); !isAdmitted {
 				return Payload{isDiscarded: true, discardedBytes: int(size)}, true, nil
 			}
 			return Payload{lastBlock: bytes.Clone(frame.Payload)}, true, nil
@@ -126,7 +132,7 @@ func (a *Assembler) addFrame(frame Frame) (Payload, bool, error) {
 		case a.partial == nil:
 			a.partial = map[Header]*partialMessage{}
 		}
-		meter, isAdmitted := a.admitMessage(frame.Header, int(size+frame.Remaining))
+		meter, isAdmitted := hooks.admitMessage(frame.Header, int(size+frame.Remaining))
 		current = &partialMessage{
 			payload: Payload{isDiscarded: !isAdmitted}, remaining: size + frame.Remaining, meter: meter,
 		}
@@ -159,17 +165,15 @@ func (a *Assembler) addFrame(frame Frame) (Payload, bool, error) {
 	return current.payload, true, nil
 }
 
-// ReadMessage returns the next complete message of transport. It calls onFrame, if set, for each frame.
-func (a *Assembler) ReadMessage(transport Transport, onFrame func(Frame)) (Header, Payload, error) {
+// ReadMessage returns the next complete message of transport.
+func (a *Assembler) ReadMessage(transport Transport, hooks ReadHooks) (Header, Payload, error) {
 	for {
 		frame, err := transport.ReadFrame()
 		if err != nil {
 			return Header{}, Payload{}, err
 		}
-		if onFrame != nil {
-			onFrame(frame)
-		}
-		if body, complete, err := a.addFrame(frame); complete || err != nil {
+		hooks.OnFrame(frame)
+		if body, complete, err := a.addFrame(frame, hooks); complete || err != nil {
 			return frame.Header, body, err
 		}
 	}

@@ -21,7 +21,9 @@ type Client struct {
 	format  codec.Format
 	carried *carriedState
 	done    chan struct{}
-	slots   [MethodCount]*semaphore.Weighted
+	// sessionSlots has the in-flight limits of MethodDo and MethodRenew. Only replication calls have otherSlots.
+	sessionSlots [MethodRenew]semaphore.Weighted
+	otherSlots   *[MethodCount]semaphore.Weighted
 
 	window        SendWindow
 	updates       Inbox
@@ -40,14 +42,24 @@ func (c *Client) initialize(owner *connection, format codec.Format, id SessionID
 	if owner.gateway != nil && isSession {
 		c.carried = new(carriedState)
 	}
+	if !isSession && owner.multiplexer == nil {
+		c.otherSlots = new([MethodCount]semaphore.Weighted)
+	}
 	for method := MethodDo; method < MethodCount; method++ {
-		if method.NeedsSession() == isSession && (isSession || owner.multiplexer == nil) {
-			c.slots[method] = semaphore.NewWeighted(method.GetMaxSlots())
+		if method.NeedsSession() || c.otherSlots != nil {
+			*c.getSlots(method) = *semaphore.NewWeighted(method.GetMaxSlots())
 		}
 	}
 	c.updateArrived.Initialize()
 	c.window.Initialize(MessageWindowBytes)
 	c.updates.Initialize(c.format, &c.outbox, id, UpdateWindowBytes)
+}
+
+func (c *Client) getSlots(method Method) *semaphore.Weighted {
+	if method.NeedsSession() {
+		return &c.sessionSlots[method-MethodDo]
+	}
+	return &c.otherSlots[method]
 }
 
 // isShared reports whether the connection also carries the sessions of other clients.

@@ -68,12 +68,12 @@ func (c *Client) Call(ctx context.Context, cancelled <-chan struct{}, method Met
 
 // acquireSlots also returns once the connection has failed, because that releases all slots.
 func (c *Client) acquireSlots(ctx context.Context, cancelled <-chan struct{}, method Method, slotCount int64) error {
-	if err := ctx.Err(); err != nil || c.slots[method].TryAcquire(slotCount) {
+	if err := ctx.Err(); err != nil || c.getSlots(method).TryAcquire(slotCount) {
 		return err
 	}
 	ctx, cancel := wakeup.WithCancelChannel(ctx, cancelled)
 	defer cancel()
-	return c.slots[method].Acquire(ctx, slotCount)
+	return c.getSlots(method).Acquire(ctx, slotCount)
 }
 
 func (c *Client) registerCall(
@@ -86,7 +86,7 @@ func (c *Client) registerCall(
 	c.mutex.Lock()
 	if c.err != nil {
 		c.mutex.Unlock()
-		c.slots[request.Method].Release(slotCount)
+		c.getSlots(request.Method).Release(slotCount)
 		return nil, false, c.getCallError()
 	}
 	call, hasOtherCalls = callPool.Get().(*clientCall), !c.calls.IsEmpty()
@@ -97,7 +97,7 @@ func (c *Client) registerCall(
 }
 
 func (c *Client) finishCall(call *clientCall, result callResult) {
-	c.slots[call.method].Release(call.slotCount)
+	c.getSlots(call.method).Release(call.slotCount)
 	call.result <- result
 }
 

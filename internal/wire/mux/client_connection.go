@@ -78,7 +78,6 @@ func (c *connection) performHandshake(ctx context.Context, hello *kv.Hello) erro
 	if c.multiplexer == nil || c.gateway != nil {
 		c.scheduleLivenessCheck()
 	}
-	c.incoming.GetLimit = c.getMessageLimit
 	go c.runReader()
 	select {
 	case <-c.accepted:
@@ -114,8 +113,9 @@ func (c *connection) runReader() {
 
 // readMessages returns nil if it has parked.
 func (c *connection) readMessages() error {
+	hooks := ReadHooks{OnFrame: c.recordFrame, GetLimit: c.getMessageLimit}
 	for {
-		header, body, err := c.incoming.ReadMessage(c.transport, c.recordFrame)
+		header, body, err := c.incoming.ReadMessage(c.transport, hooks)
 		// A small message may pass a large one, whose transfer continues.
 		if !c.incoming.HasPartialMessage() || body.GetSize() > MaxFragmentBytes {
 			c.arrivals.endTransfer()

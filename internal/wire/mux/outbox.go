@@ -27,7 +27,7 @@ type Outbox struct {
 // Initialize must precede every other call.
 func (o *Outbox) Initialize(transport Transport) {
 	o.transport = transport
-	o.scheduler = scheduler{appendFrame: transport.AppendFrame}
+	o.scheduler = scheduler{encoder: transport}
 }
 
 // QueueMessage queues next for a write that the caller must start afterwards.

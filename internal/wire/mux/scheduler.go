@@ -107,7 +107,10 @@ type transfer struct {
 // first, then other small ones; large ones take turns, a fragment at a time.
 // Messages that have the same orderKey and no priority stay in order.
 type scheduler struct {
-	appendFrame func(batch []byte, frame Frame) []byte
+	// encoder is the Transport. A method value would be one more object to miss in the cache.
+	encoder interface {
+		AppendFrame(batch []byte, frame Frame) []byte
+	}
 	// fragmentBytes, unless 0, replaces MaxFragmentBytes as the size of a fragment, and interrupts a batch at that
 	// size.
 	fragmentBytes int
@@ -182,10 +185,10 @@ func (s *scheduler) fillBatch(batch []byte) []byte {
 // appendMarkedFrame appends frame, and the markers that the window requires after it.
 func (s *scheduler) appendMarkedFrame(batch []byte, frame Frame, hasPriority bool) []byte {
 	start := len(batch)
-	batch = s.appendFrame(batch, frame)
+	batch = s.encoder.AppendFrame(batch, frame)
 	if s.window != nil && !hasPriority {
 		for range s.window.recordFrame(time.Now(), len(batch)-start) {
-			batch = s.appendFrame(batch, Frame{Header: Header{Type: FrameMarker}})
+			batch = s.encoder.AppendFrame(batch, Frame{Header: Header{Type: FrameMarker}})
 		}
 	}
 	return batch

@@ -13,16 +13,18 @@ func newTestMessage(id CallID, size int, fill byte, priority bool) Message {
 	return Message{Header: Header{Type: FrameReply, ID: id}, Priority: priority, payload: &data}
 }
 
-func newUnlimitedAssembler() *Assembler {
-	return &Assembler{GetLimit: func(Header) (uint64, error) { return MaxReplyBytes, nil }}
-}
+type encoderFunc func(batch []byte, frame Frame) []byte
+
+func (f encoderFunc) AppendFrame(batch []byte, frame Frame) []byte { return f(batch, frame) }
+
+var unlimitedHooks = ReadHooks{GetLimit: func(Header) (uint64, error) { return MaxReplyBytes, nil }}
 
 // The assembler accepts whatever the scheduler sends, and each ID's messages arrive whole and in order.
 func TestSchedulerAndAssemblerAgree(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		incoming, expected := newUnlimitedAssembler(), map[CallID][][]byte{}
-		outgoing := scheduler{appendFrame: func(batch []byte, frame Frame) []byte {
-			body, complete, err := incoming.addFrame(frame)
+		incoming, expected := new(Assembler), map[CallID][][]byte{}
+		encoder := encoderFunc(func(batch []byte, frame Frame) []byte {
+			body, complete, err := incoming.addFrame(frame, unlimitedHooks)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -33,7 +35,8 @@ func TestSchedulerAndAssemblerAgree(t *testing.T) {
 				expected[frame.ID] = expected[frame.ID][1:]
 			}
 			return append(append(batch, 0), frame.Payload...)
-		}}
+		})
+		outgoing := scheduler{encoder: encoder}
 		sendBatch := func() {
 			const maxBatchBytes = batchBytes + (1+fragmentsPerBatch)*(MaxFragmentBytes+1)
 			if size := len(outgoing.fillBatch(nil)); size == 0 || size > maxBatchBytes {
@@ -67,10 +70,11 @@ func TestSchedulerAndAssemblerAgree(t *testing.T) {
 
 func TestPriorityOvertakesBacklogAndTransfersProgress(t *testing.T) {
 	var ids []CallID
-	outgoing := scheduler{appendFrame: func(batch []byte, frame Frame) []byte {
+	encoder := encoderFunc(func(batch []byte, frame Frame) []byte {
 		ids = append(ids, frame.ID)
 		return append(batch, frame.Payload...)
-	}}
+	})
+	outgoing := scheduler{encoder: encoder}
 	const largeID, priorityID = 1, 2
 	outgoing.addMessage(newTestMessage(largeID, 1<<20, 0, false))
 	for id := range CallID(1000) {
@@ -105,7 +109,7 @@ func TestPayloadSpansBlocks(t *testing.T) {
 func FuzzAssembler(f *testing.F) {
 	f.Add([]byte{4, 1, 3, 2, 4, 2, 0, 9, 4, 1, 0, 3})
 	f.Fuzz(func(t *testing.T, input []byte) {
-		incoming, announced := newUnlimitedAssembler(), map[Header]int{}
+		incoming, announced := new(Assembler), map[Header]int{}
 		for ; len(input) >= 4; input = input[4:] {
 			frame := Frame{
 				Header: Header{Type: FrameType(input[0]), ID: CallID(input[1])}, Remaining: uint64(input[2]),
@@ -114,7 +118,7 @@ func FuzzAssembler(f *testing.F) {
 			if announced[frame.Header] == 0 {
 				announced[frame.Header] = int(frame.Remaining) + len(frame.Payload)
 			}
-			body, complete, err := incoming.addFrame(frame)
+			body, complete, err := incoming.addFrame(frame, unlimitedHooks)
 			if err != nil {
 				return
 			}
@@ -133,12 +137,13 @@ func FuzzAssembler(f *testing.F) {
 
 func TestDroppedSessionKeepsOnlyItsStartedTransferAndItsClose(t *testing.T) {
 	var completed []Header
-	outgoing := scheduler{fragmentBytes: MaxFragmentBytes, appendFrame: func(batch []byte, frame Frame) []byte {
+	encoder := encoderFunc(func(batch []byte, frame Frame) []byte {
 		if frame.Remaining == 0 {
 			completed = append(completed, frame.Header)
 		}
 		return append(batch, frame.Payload...)
-	}}
+	})
+	outgoing := scheduler{fragmentBytes: MaxFragmentBytes, encoder: encoder}
 	addMessage := func(header Header, size int) Header {
 		next := newTestMessage(0, size, 0, false)
 		next.Header = header

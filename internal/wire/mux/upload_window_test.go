@@ -53,10 +53,11 @@ func TestUploadWindowBoundsTheDelayAndFillsTheLink(t *testing.T) {
 func TestFullUploadWindowPassesOnlyPriorityAndStarvesNothing(t *testing.T) {
 	const largeID, smallID, priorityID = 1, 2, 3
 	sentBytes := map[CallID]int{}
-	outgoing := scheduler{window: &uploadWindow{maxDelay: 0}, appendFrame: func(batch []byte, frame Frame) []byte {
+	encoder := encoderFunc(func(batch []byte, frame Frame) []byte {
 		sentBytes[frame.ID] += len(frame.Payload)
 		return append(batch, frame.Payload...)
-	}}
+	})
+	outgoing := scheduler{window: &uploadWindow{maxDelay: 0}, encoder: encoder}
 	outgoing.addMessage(newTestMessage(largeID, 1<<20, 0, false))
 	for range 1 << 10 {
 		outgoing.addMessage(newTestMessage(smallID, 1<<10, 0, false))

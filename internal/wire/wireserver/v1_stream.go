@@ -15,11 +15,6 @@ type peerKey struct{}
 // serveStream serves a Connect stream of another gRPC client than ours, such as a proxy.
 func serveStream(server any, stream grpc.ServerStream) error {
 	transport := &streamTransport{stream: stream}
-	transport.ReadBatch = func() ([]byte, error) {
-		var batch grpcserver.RawMessage
-		err := stream.RecvMsg(&batch)
-		return batch, err
-	}
 	server.(*muxserver.Server).Serve(transport, stream.Context().Value(peerKey{}).(muxserver.Peer), func() {})
 	return nil
 }
@@ -29,6 +24,14 @@ type streamTransport struct {
 	wirev1.BatchParser
 	stream grpc.ServerStream
 }
+
+func (t *streamTransport) readBatch() ([]byte, error) {
+	var batch grpcserver.RawMessage
+	err := t.stream.RecvMsg(&batch)
+	return batch, err
+}
+
+func (t *streamTransport) ReadFrame() (mux.Frame, error) { return t.ParseNextFrame(t.readBatch) }
 
 func (t *streamTransport) AppendFrame(batch []byte, frame mux.Frame) []byte {
 	return wirev1.AppendFrame(batch, frame)
@@ -50,6 +53,6 @@ func (t *streamTransport) Close() { grpcserver.CloseConnection(t.stream.Context(
 // DiscardInput implements muxserver.SharedTransport.
 func (t *streamTransport) DiscardInput() {
 	for err := error(nil); err == nil; {
-		_, err = t.ReadBatch()
+		_, err = t.readBatch()
 	}
 }

@@ -84,8 +84,11 @@ func newDirectTransport(conn net.Conn, source *socket.Reader, opening string) *d
 	t := &directTransport{}
 	t.initialize(conn, opening)
 	t.reader = directReader{source: *source, writer: &t.directWriter, initialWindow: initialWindowBytes}
-	t.ReadBatch = t.reader.readMessage
 	return t
+}
+
+func (t *directTransport) ReadFrame() (mux.Frame, error) {
+	return t.ParseNextFrame(t.reader.readMessage)
 }
 
 func (t *directTransport) AppendFrame(batch []byte, frame mux.Frame) []byte {

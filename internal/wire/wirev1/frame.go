@@ -111,16 +111,12 @@ func parseFields(data []byte) (mux.Frame, error) {
 }
 
 // BatchParser splits Batch messages into frames.
-type BatchParser struct {
-	// ReadBatch returns the next message, which is valid until its next call.
-	ReadBatch func() ([]byte, error)
-	unread    []byte
-}
+type BatchParser struct{ unread []byte }
 
-// ReadFrame implements mux.Transport.
-func (p *BatchParser) ReadFrame() (frame mux.Frame, err error) {
+// ParseNextFrame is mux.Transport.ReadFrame. readBatch returns the next message, which is valid until its next call.
+func (p *BatchParser) ParseNextFrame(readBatch func() ([]byte, error)) (frame mux.Frame, err error) {
 	for len(p.unread) == 0 {
-		if p.unread, err = p.ReadBatch(); err != nil {
+		if p.unread, err = readBatch(); err != nil {
 			return mux.Frame{}, err
 		}
 	}

@@ -56,8 +56,9 @@ type connection struct {
 
 // readMessages returns nil if it has parked.
 func (c *connection) readMessages() error {
+	hooks := mux.ReadHooks{OnFrame: c.recordFrame, GetLimit: c.getMessageLimit, Admit: c.admitMessage}
 	for {
-		header, body, err := c.incoming.ReadMessage(c.transport, c.recordFrame)
+		header, body, err := c.incoming.ReadMessage(c.transport, hooks)
 		if err == nil {
 			err = c.dispatchMessage(header, body)
 		}
@@ -142,7 +143,7 @@ func (c *connection) checkBridgeVersion(method mux.Method) error {
 	return nil
 }
 
-// admitMessage implements mux.Assembler.Admit.
+// admitMessage implements mux.ReadHooks.Admit.
 func (c *connection) admitMessage(header mux.Header, size int) (mux.TransferMeter, bool) {
 	if c.proxyClient != nil && header.Session != 0 {
 		return c.proxyClient.AdmitMessage(header, size)

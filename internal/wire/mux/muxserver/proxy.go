@@ -39,7 +39,7 @@ type ProxyConnection struct {
 type ProxyClient interface {
 	// Start follows the FrameAccept.
 	Start()
-	// AdmitMessage is mux.Assembler.Admit.
+	// AdmitMessage is mux.ReadHooks.Admit.
 	AdmitMessage(header mux.Header, size int) (mux.TransferMeter, bool)
 	// HandleMessage returns an error if the connection must end.
 	HandleMessage(header mux.Header, body mux.Payload) error

@@ -97,7 +97,6 @@ func (s *Server) Serve(transport mux.Transport, peer Peer, onEnd func()) {
 	c.root.connection, c.root.peer = c, peer
 	c.outbox.Initialize(transport)
 	c.closeTimer = time.AfterFunc(mux.HandshakeTimeout, transport.Close)
-	c.incoming.GetLimit, c.incoming.Admit = c.getMessageLimit, c.admitMessage
 	c.resumeReading = func() {
 		if err := c.readMessages(); err != nil {
 			c.end(err)
