@@ -1,7 +1,9 @@
-# The test of the smaller cluster's limit outruns its standby
+# A primary gives up a standby that has only just fallen behind
 
-**Symptom.** Under `-race` and load, `TestPrimaryCompactsWithinTheSmallerClustersLimit` once saw a put succeed past the limit of 1 MiB.
+**Symptom.** Under `-race` and load, `TestPrimaryCompactsWithinTheSmallerClustersLimit` saw a put succeed past the limit of 1 MiB. The link had broken, so the source's own limit of 256 MiB applied.
 
-**Cause.** The log shows the link breaking at revision 27, with the database near its limit and both the compaction and the standby's acknowledgement at 22. A primary gives up a standby that blocks its compaction, and the test's `MinHistory` is only 1 s. Without the link, the source's own limit of 256 MiB applied. This reading comes from the log and the code; the failure was not reproduced.
+**Cause.** `Policy.IsBlockedByStandby` gets a sample each second, and counted a stall from the last sample at which the standby was *current*. Writes just before the next sample then looked like a stall of a whole second, which is the test's `MinHistory`. With the default of 30 s, the link broke up to 1 s early.
 
-**Not fixed** (README, O22). With a wait for the standby's acknowledgement after each put, the test passed 16 of 16 runs with `-race`. That was withdrawn, because it lightens the workload. It is undecided whether the test or `Policy.IsBlockedByStandby` is wrong.
+**Fix.** A stall counts from the first sample at which the standby is behind. The test is unchanged. The first guess was that it outruns its standby, and a wait after each put was withdrawn because it lightens the workload.
+
+**Evidence.** `TestTimeInWhichTheStandbyWasCurrentIsNoStall` fails without the fix. Side by side on 10 busy cores under `-race`, the old code failed 1 of 21 runs and the new one 0 of 21, which is too few to show more. A standby that really stalls across two samples still loses its link, as documented.

@@ -46,8 +46,10 @@ type Policy struct {
 	recent, old revisionWindow
 	// holds maps a revision to the end of its hold.
 	holds map[kv.Revision]time.Time
-	// limit is the latest Usage.Limit, and progressAt when the standby last advanced or was current.
-	limit      kv.Revision
+	// limit is the latest Usage.Limit, and wasBehind is true if it was below that Usage.Revision.
+	limit     kv.Revision
+	wasBehind bool
+	// progressAt is the first sample since which the standby is known to be behind without advancing.
 	progressAt time.Time
 	// maxStagedChunkCount is the highest Usage.StagedChunkCount at limit. A copy that fails and starts again is no
 	// progress.
@@ -94,9 +96,12 @@ func (p *Policy) ChooseRevision(now time.Time, usage Usage) kv.Revision {
 // IsBlockedByStandby records usage, and reports whether the history for a stalled standby would soon fill the database.
 // Its link must then break, since a new seed costs less than refused writes.
 func (p *Policy) IsBlockedByStandby(now time.Time, usage Usage) bool {
-	if usage.Limit != p.limit || usage.Limit >= usage.Revision || usage.StagedChunkCount > p.maxStagedChunkCount {
+	// A standby that was current at the previous sample may have been behind for only a moment.
+	isBehind := usage.Limit < usage.Revision
+	if usage.Limit != p.limit || !isBehind || !p.wasBehind || usage.StagedChunkCount > p.maxStagedChunkCount {
 		p.limit, p.maxStagedChunkCount, p.progressAt = usage.Limit, usage.StagedChunkCount, now
 	}
+	p.wasBehind = isBehind
 	return now.Sub(p.progressAt) >= p.MinHistory && usage.isUnderPressure() &&
 		usage.RetainedBytes >= usage.MaxBytes-usage.SizeBytes
 }

@@ -100,6 +100,16 @@ func TestOnlyAStalledStandbyThatFillsTheDatabaseBlocks(t *testing.T) {
 	}
 }
 
+func TestTimeInWhichTheStandbyWasCurrentIsNoStall(t *testing.T) {
+	policy := Policy{MinHistory: time.Second}
+	for second, revision := range []kv.Revision{5, 9, 9} {
+		usage := Usage{Revision: revision, Limit: 5, SizeBytes: 80, MaxBytes: 100, RetainedBytes: 30}
+		if isBlocked := policy.IsBlockedByStandby(time.Unix(int64(second), 0), usage); isBlocked != (second == 2) {
+			t.Errorf("blocked after %d s: %t", second, isBlocked)
+		}
+	}
+}
+
 func TestRepeatedSeedCopyIsNoProgress(t *testing.T) {
 	policy := Policy{MinHistory: 3 * time.Second}
 	for second, chunkCount := range []uint64{2, 0, 1, 2} {
