@@ -35,6 +35,10 @@ const (
 	healthLifetime = 600 * time.Millisecond
 	// leaderlessOutage is the outage from which the gateway reports no leader. It outlasts an election.
 	leaderlessOutage = 3 * time.Second
+	// maxStartupWait is how long connections wait for a starting gateway. It outlasts the first poll of a target that
+	// drops packets. After it the gateway reports its status, even if it cannot serve.
+	maxStartupWait       = 4 * time.Second
+	startupCheckInterval = 10 * time.Millisecond
 )
 
 // Config describes one gateway.
@@ -100,6 +104,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	tasks.Go(func() { s.checkHealth(ctx) })
 	tasks.Go(func() { s.observeClusters(ctx, refuseSource) })
 	tasks.Go(func() { s.connections.Run(ctx, etcdconn.Health{Service: s.service, IsServing: s.IsServing}) })
+	s.waitForStartup(sourceContext)
 	member := s.newMember()
 	err := wireserver.Serve(ctx, codec.V1, listener, wireserver.Backend{
 		EtcdClients: s.connections, Logger: s.config.Logger,
@@ -112,6 +117,16 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		return fmt.Errorf("refusing the source: %w", cause)
 	}
 	return err
+}
+
+// waitForStartup delays the handshakes until the gateway serves, or knows that it may not. A client sends its calls to
+// every endpoint that has completed one, and they would wait here while the other endpoints could answer.
+func (s *Server) waitForStartup(ctx context.Context) {
+	for start := time.Now(); !s.IsServing() && s.site.GetProblem() == nil && time.Since(start) < maxStartupWait; {
+		if !wakeup.Sleep(ctx, startupCheckInterval) {
+			return
+		}
+	}
 }
 
 func (s *Server) checkHealth(ctx context.Context) {
