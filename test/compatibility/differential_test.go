@@ -15,6 +15,7 @@ import (
 
 	gocmp "github.com/google/go-cmp/cmp"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -71,6 +72,7 @@ func TestDifferential(t *testing.T) {
 		testsupport.RequireNoError(t, <-stepResult)
 		d.runPhase(s)
 	}
+	d.compareRecreatedKey()
 	t.Logf("compared %d requests up to revision %d; errors: %v", d.requestCount, d.head, d.errorCounts)
 }
 
@@ -250,11 +252,50 @@ func (d *differential) compareCompaction(revision int64) {
 	if revision == 0 && d.compaction == 0 {
 		return // A documented difference: etcd accepts this only once.
 	}
+	for d.hasRecreatedKey(revision) {
+		revision--
+	}
 	d.compareWatchPairs()
 	if compareCall[pb.CompactionResponse](d, pb.KV_Compact_FullMethodName,
 		&pb.CompactionRequest{Revision: revision, Physical: true}) {
 		d.compaction = revision
 	}
+}
+
+// hasRecreatedKey reports whether revision can be compacted, and has deleted a key and put it again. After a compaction
+// at exactly that revision, etcd exits when it reads the key. See journal/bugs/bug-differential-test-crashes-etcd.md.
+func (d *differential) hasRecreatedKey(revision int64) bool {
+	if revision <= max(d.compaction, 1) || revision > d.head {
+		return false
+	}
+	before, err := d.clients[0].Get(d.t.Context(), "", clientv3.WithPrefix(), clientv3.WithKeysOnly(),
+		clientv3.WithRev(revision-1))
+	testsupport.RequireNoError(d.t, err)
+	created, err := d.clients[0].Get(d.t.Context(), "", clientv3.WithPrefix(), clientv3.WithKeysOnly(),
+		clientv3.WithRev(revision), clientv3.WithMinCreateRev(revision))
+	testsupport.RequireNoError(d.t, err)
+	return slices.ContainsFunc(created.Kvs, func(pair *mvccpb.KeyValue) bool {
+		isSameKey := func(old *mvccpb.KeyValue) bool { return bytes.Equal(old.Key, pair.Key) }
+		return slices.ContainsFunc(before.Kvs, isSameKey)
+	})
+}
+
+// compareRecreatedKey covers the compaction that hasRecreatedKey excludes. Only the site executes it, so the stores'
+// histories differ afterwards.
+func (d *differential) compareRecreatedKey() {
+	put := &pb.PutRequest{Key: []byte("recreated"), Value: []byte("value")}
+	deletion := &pb.DeleteRangeRequest{Key: put.Key, RangeEnd: []byte{0}}
+	compareCall[pb.PutResponse](d, pb.KV_Put_FullMethodName, put)
+	compareCall[pb.TxnResponse](d, pb.KV_Txn_FullMethodName, &pb.TxnRequest{Success: []*pb.RequestOp{
+		{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: deletion}},
+		{Request: &pb.RequestOp_RequestPut{RequestPut: put}},
+	}})
+	if !d.hasRecreatedKey(d.head) {
+		d.failRequest("delete and put of one key", "hasRecreatedKey is false, expected true")
+	}
+	_, err := d.clients[1].Compact(d.t.Context(), d.head, clientv3.WithCompactPhysical())
+	testsupport.RequireNoError(d.t, err)
+	compareCall[pb.RangeResponse](d, pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: put.Key, Revision: d.head})
 }
 
 // compareLargeValues covers the request size limit, and a revision that needs fragments.
