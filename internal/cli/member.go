@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,11 +12,14 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/consensus"
 )
 
 const (
 	memberStatusTimeout = 2 * time.Second
+	// memberViewInterval is a starting node's longest interval between two polls.
+	memberViewInterval = 100 * time.Millisecond
 	// declarationTimeout covers a node's poll in progress and the two that follow, each with an unresponsive member.
 	declarationTimeout = 8 * time.Second
 )
@@ -67,12 +71,7 @@ member can rejoin only with an empty data directory; with its old one it exits.`
 
 // declareDestroyed asks every member first, so that no node accepts a declaration that another one can refute.
 func declareDestroyed(ctx context.Context, members []groupMember, names []string) (message string, err error) {
-	views, err := collectMemberViews(ctx, members)
-	for _, view := range views {
-		if err == nil {
-			err = view.checkDeclaration(names)
-		}
-	}
+	views, err := waitForDecidedViews(ctx, members, names)
 	if err != nil {
 		return "", fmt.Errorf("declaration refused: %w; nothing changed", err)
 	}
@@ -98,6 +97,25 @@ func declareDestroyed(ctx context.Context, members []groupMember, names []string
 	}
 	return fmt.Sprintf("continuing without %s: %s", strings.Join(names, " and "), strings.Join(waiterNames, ", ")),
 		group.Wait()
+}
+
+// waitForDecidedViews returns views that agree with the loss of names, once every member that answers knows whether it
+// waits for another. A node that has just started does not, until its first poll has ended.
+func waitForDecidedViews(ctx context.Context, members []groupMember, names []string) ([]memberView, error) {
+	for deadline := time.Now().Add(declarationTimeout); ; {
+		views, err := collectMemberViews(ctx, members)
+		for _, view := range views {
+			err = cmp.Or(err, view.checkDeclaration(names))
+		}
+		index := slices.IndexFunc(views, memberView.isUndecided)
+		if err != nil || index < 0 {
+			return views, err
+		}
+		if time.Now().After(deadline) || !wakeup.Sleep(ctx, memberViewInterval) {
+			return nil, fmt.Errorf("%s has not joined, but names no missing member; check cutover status",
+				views[index].name)
+		}
+	}
 }
 
 // collectMemberViews returns a zero view for each member that does not answer, and an error if none does.

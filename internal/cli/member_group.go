@@ -30,6 +30,13 @@ type memberView struct {
 	name           string
 	connectedPeers []string
 	wait           consensus.JoinWait
+	// isStarting is true if the member is recovering and knows no leader.
+	isStarting bool
+}
+
+// isUndecided reports whether the member has yet to learn whether it must wait for another.
+func (v memberView) isUndecided() bool {
+	return v.isStarting && len(v.wait.MissingMembers) == 0 && !v.wait.NeedsRestore
 }
 
 type nodeMember struct {
@@ -48,7 +55,10 @@ func (m nodeMember) getView(ctx context.Context) (memberView, error) {
 			fmt.Errorf("node %s belongs to cluster %s, expected %s", status.Node, status.Cluster, m.cluster)
 	}
 	wait := consensus.JoinWait{MissingMembers: status.MissingMembers, NeedsRestore: status.NeedsRestore}
-	return memberView{name: status.Node, connectedPeers: status.ConnectedPeers, wait: wait}, nil
+	return memberView{
+		name: status.Node, connectedPeers: status.ConnectedPeers, wait: wait,
+		isStarting: status.Recovering && status.Leader == "",
+	}, nil
 }
 
 func (m nodeMember) declareDestroyed(ctx context.Context, declaration consensus.Declaration) error {
@@ -63,7 +73,10 @@ type replicaMember struct {
 
 func (m replicaMember) getView(ctx context.Context) (memberView, error) {
 	replica, err := m.client.GetReplica(ctx, m.address)
-	return memberView{name: replica.Name, connectedPeers: replica.ConnectedPeers, wait: replica.JoinWait}, err
+	return memberView{
+		name: replica.Name, connectedPeers: replica.ConnectedPeers, wait: replica.JoinWait,
+		isStarting: replica.IsRecovering && replica.Leader == "",
+	}, err
 }
 
 func (m replicaMember) declareDestroyed(ctx context.Context, declaration consensus.Declaration) error {

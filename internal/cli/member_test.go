@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan/certs"
@@ -40,6 +42,33 @@ func TestDeclareDestroyedEndsTheWaitOfARestartedGroup(t *testing.T) {
 		f.waitForOutput(true, "^acknowledged", "kv", "get", "key", f.planFlag)
 		f.waitForOutput(true, "orchestrator: replica .* leads", "status", f.planFlag)
 		f.waitForOutput(true, "no member waits", newCommand(lost)...)
+	}
+}
+
+// startingMember names the missing member n3 from its second view on.
+type startingMember struct {
+	viewCount int
+	declared  []string
+}
+
+func (m *startingMember) getView(context.Context) (memberView, error) {
+	view := memberView{name: "n1", isStarting: true}
+	if m.viewCount++; m.viewCount > 1 {
+		view.wait.MissingMembers = []string{"n3"}
+	}
+	return view, nil
+}
+
+func (m *startingMember) declareDestroyed(_ context.Context, declaration consensus.Declaration) error {
+	m.declared = declaration.Members
+	return nil
+}
+
+func TestDeclareDestroyedWaitsForTheFirstPollOfAStartingMember(t *testing.T) {
+	var member startingMember
+	message, err := declareDestroyed(t.Context(), []groupMember{&member}, []string{"n3"})
+	if err != nil || !slices.Equal(member.declared, []string{"n3"}) {
+		t.Errorf("the result is %q and %v, and the declared members are %q, expected n3", message, err, member.declared)
 	}
 }
 

@@ -59,8 +59,8 @@ type Client struct {
 	mutex      sync.Mutex
 	views      []NodeView
 	receivedAt []time.Time
-	// roundTrips holds each node's latest poll, and minRoundTrips its shortest.
-	roundTrips, minRoundTrips []time.Duration
+	// minRoundTrips holds each node's shortest poll.
+	minRoundTrips []time.Duration
 }
 
 type peer struct {
@@ -73,8 +73,7 @@ type peer struct {
 // New returns a client. It connects on first use, and Run closes it.
 func New(address Address, dial network.DialFunc) *Client {
 	c := &Client{
-		PollInterval: pollInterval, address: address, roundTrips: make([]time.Duration, len(address.Endpoints)),
-		minRoundTrips: make([]time.Duration, len(address.Endpoints)),
+		PollInterval: pollInterval, address: address, minRoundTrips: make([]time.Duration, len(address.Endpoints)),
 	}
 	var order []peer
 	for index, endpoint := range address.Endpoints {
@@ -143,8 +142,8 @@ func (c *Client) pollNode(ctx context.Context, index int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if node, now := &c.views[index], time.Now(); err == nil {
-		c.roundTrips[index] = now.Sub(sentAt)
-		c.minRoundTrips[index] = min(cmp.Or(c.minRoundTrips[index], c.roundTrips[index]), c.roundTrips[index])
+		node.RoundTrip = now.Sub(sentAt)
+		c.minRoundTrips[index] = min(cmp.Or(c.minRoundTrips[index], node.RoundTrip), node.RoundTrip)
 		// Neither a node's distance nor the time for which it was down is load.
 		gap, expectedGap := now.Sub(c.receivedAt[index]), max(c.PollInterval, c.minRoundTrips[index])
 		if node.Status == nil || node.Err != nil {
@@ -200,7 +199,8 @@ func (c *Client) GetRoundTrip() time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var shortest time.Duration
-	for index, roundTrip := range c.roundTrips {
+	for index, node := range c.views {
+		roundTrip := node.RoundTrip
 		if time.Since(c.receivedAt[index]) < pollTimeout && roundTrip > 0 && (shortest == 0 || roundTrip < shortest) {
 			shortest = roundTrip
 		}

@@ -21,6 +21,8 @@ type NodeView struct {
 	Status *replication.Status
 	// Age is the time since Status arrived, or since polling began.
 	Age time.Duration
+	// RoundTrip is the time from the request of Status to its arrival.
+	RoundTrip time.Duration
 	// Delay is by how much the node's replies have recently been late. A busy node or network raises it.
 	Delay time.Duration
 	// Err is the error of the latest poll, or nil.

@@ -26,6 +26,8 @@ type Replica struct {
 	// IsDiskFull is true if the replica has no space for its log.
 	IsDiskFull     bool     `json:"is_disk_full,omitempty"`
 	ConnectedPeers []string `json:"connected_peers,omitempty"`
+	// IsRecovering is consensus.State.Recovering.
+	IsRecovering bool `json:"is_recovering,omitempty"`
 	consensus.JoinWait
 }
 

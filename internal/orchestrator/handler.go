@@ -73,7 +73,7 @@ func (s *server) handleReplica(writer http.ResponseWriter, request *http.Request
 	state := s.node.GetState()
 	writeJSON(writer, http.StatusOK, Replica{
 		Name: s.config.Name, Leader: state.Leader, IsLeader: isLeader, Term: state.Term,
-		IsDiskFull:     isDiskFull(s.space),
+		IsDiskFull: isDiskFull(s.space), IsRecovering: state.Recovering,
 		ConnectedPeers: s.node.ListConnectedPeers(), JoinWait: state.Wait,
 	})
 }

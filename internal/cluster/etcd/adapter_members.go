@@ -63,6 +63,7 @@ func (a *Adapter) pollMember(ctx context.Context, side protocol.Side, polled *me
 	for isRunning := true; isRunning; isRunning = wakeup.Sleep(ctx, a.PollInterval) {
 		callContext, cancel := context.WithTimeout(ctx, callTimeout)
 		var answering peer.Peer
+		sentAt := time.Now()
 		response, err := pb.NewMaintenanceClient(polled).Status(callContext, &pb.StatusRequest{}, grpc.Peer(&answering))
 		cancel()
 		if err == nil {
@@ -71,6 +72,7 @@ func (a *Adapter) pollMember(ctx context.Context, side protocol.Side, polled *me
 		a.recordPoll(polled.address, err, func(server *polledServer) {
 			server.recordCertificate(answering.AuthInfo)
 			header := response.Header
+			server.view.RoundTrip = time.Since(sentAt)
 			server.view.Status = &replication.Status{
 				Node: formatMemberID(header.MemberId), Leader: formatMemberID(response.Leader), Term: response.RaftTerm,
 				Instance: replication.InstanceID(header.ClusterId), Position: newPosition(header.Revision),

@@ -132,6 +132,8 @@ type tick struct {
 	electing bool
 	// failedGate is the one that blocks the operation, or nil.
 	failedGate *refusal
+	// operationAge is for how long this machine has been running the operation.
+	operationAge time.Duration
 	// isMovingForward is true once the tick has turned to a step that a pause holds.
 	isMovingForward bool
 	// isPreview is true if the tick's output will be discarded.

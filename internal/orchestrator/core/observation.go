@@ -32,6 +32,8 @@ type NodeView struct {
 	// Status is nil if the node has never answered.
 	Status *replication.Status
 	Age    time.Duration
+	// RoundTrip is the time from the request of Status to its arrival, at which Age begins.
+	RoundTrip time.Duration
 	// Delay is by how much the node's replies have recently been late.
 	Delay time.Duration
 	// Err is the error of the latest poll.
@@ -283,6 +285,13 @@ func (c *observedCluster) hasAnsweredWithin(maxAge time.Duration) bool {
 	return len(slices.DeleteFunc(slices.Clone(c.views), func(view NodeView) bool {
 		return view.Status == nil || view.Age > maxAge
 	})) >= c.getQuorumSize()
+}
+
+// hasStatusRequestedBefore reports whether a recent status was requested more than age ago.
+func (c *observedCluster) hasStatusRequestedBefore(age time.Duration) bool {
+	return slices.ContainsFunc(c.views, func(view NodeView) bool {
+		return c.isRecent(view) && view.Age+view.RoundTrip > age
+	})
 }
 
 // getMedian sorts durations, and returns 0 if there are none.

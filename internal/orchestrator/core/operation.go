@@ -219,6 +219,7 @@ func (t *tick) advanceOperation() {
 		t.waitForEarlierSites()
 		return
 	}
+	t.operationAge = t.measureDuration(timerKey{kind: timerOperation, subject: string(operation.ID)})
 	if operation.TaskIndex == len(operation.Tasks) {
 		reason := "the plan lists no groups"
 		if !t.capabilities.ServesClients {
@@ -341,9 +342,20 @@ func (t *tick) waitForTransition() {
 // startTask marks the current task as past its gate. The caller makes the decision.
 func (t *tick) startTask() { t.next.Operation.TaskStarted, t.next.Operation.HasEffect = true, true }
 
-// finishTask continues with the next task. An empty format adds no note.
+// hasOutdatedStatus reports whether a status that the gates read was requested before the operation began. The
+// operator may since have stopped or restored that node. Such a status is soon replaced, or ceases to be recent.
+func (t *tick) hasOutdatedStatus() bool {
+	return !t.isPreview &&
+		(t.source.hasStatusRequestedBefore(t.operationAge) || t.target.hasStatusRequestedBefore(t.operationAge))
+}
+
+// finishTask continues with the next task, but ends no operation without an effect on an outdated status.
+// An empty format adds no note.
 func (t *tick) finishTask(format string, arguments ...any) {
 	operation := t.next.Operation
+	if !operation.HasEffect && operation.TaskIndex+1 == len(operation.Tasks) && t.hasOutdatedStatus() {
+		return
+	}
 	note := fmt.Sprintf(format, arguments...)
 	if note != "" && !slices.Contains(operation.Notes, note) {
 		operation.Notes = append(slices.Clip(operation.Notes), note)

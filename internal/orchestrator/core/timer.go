@@ -45,6 +45,7 @@ const (
 	timerPreparation
 	timerBrokenLink
 	timerUnknownClientCount
+	timerOperation
 )
 
 // timerKey identifies a timer. A change of value restarts it.
