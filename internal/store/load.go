@@ -40,5 +40,5 @@ func (s *session) GetFlow(previous kv.Flow, demand admission.SessionLoad) kv.Flo
 		// The gateway has its own, and a change would cost an update in each session.
 		flow.HeartbeatInterval = previous.HeartbeatInterval
 	}
-	return flow
+	return s.flowHold.HoldFlow(time.Now(), previous, flow)
 }

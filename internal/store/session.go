@@ -5,14 +5,19 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unique"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state/watch"
 	"github.com/zorvanne/cutover/kv"
 )
+
+// tickResolution lets about 100 of a node's 8,000 idle sessions tick together.
+const tickResolution = 64 * time.Millisecond
 
 // session implements kv.Session.
 type session struct {
@@ -34,6 +39,7 @@ type session struct {
 	hasRequest atomic.Bool
 	// isWakeQueued belongs to the health checks.
 	isWakeQueued bool
+	flowHold     admission.FlowHold
 
 	mutex  sync.Mutex
 	notice kv.Notice
@@ -56,6 +62,8 @@ func (n *Node) Open(hello kv.Hello) (kv.Session, error) {
 	if hello.Group == "" && !hello.Unmanaged {
 		hello.Group = kv.DefaultGroup
 	}
+	// Each reply looks the group up, and one copy of its name stays in the CPU's cache.
+	hello.Group = unique.Make(hello.Group).Value()
 	s := &session{node: n, hello: hello, topologyCursor: hello.Topology, heardAt: time.Now()}
 	s.ready.Initialize()
 	s.isUpdateDue.Store(true)
@@ -96,9 +104,10 @@ func (s *session) HandleTick() {
 	s.wake()
 }
 
+// scheduleTick rounds delay down, so that the timers of many sessions share a wake-up of the process.
 func (s *session) scheduleTick(delay time.Duration) {
 	if s.progressTimer != nil {
-		s.progressTimer.Reset(delay)
+		s.progressTimer.Reset(delay - time.Duration(time.Now().Add(delay).UnixNano())%tickResolution)
 	}
 }
 

@@ -23,6 +23,7 @@ type session struct {
 	isActive, isClosedOnNode bool
 	flow                     kv.Flow
 	meter                    admission.SessionMeter
+	hold                     admission.FlowHold
 	sentAt                   time.Duration
 }
 
@@ -59,6 +60,7 @@ func (s *session) takeChangedFlow() *kv.Flow {
 	n := s.node
 	load := s.meter.GetLoad(n.GetTime())
 	flow := admission.GetFlow(s.client.id, s.flow, load, n.scheduler.RecordSession(s.client.group.name, load), n.load)
+	flow = s.hold.HoldFlow(n.GetTime(), s.flow, flow)
 	if flow == s.flow {
 		return nil
 	}
