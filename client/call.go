@@ -10,6 +10,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/flow/route"
+	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -219,6 +220,7 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 	endedAt := time.Now()
 	c.mutex.Lock()
 	defer c.endAttempt(s, endedAt)
+	c.router.HandleInputLag(socket.GetInputLag())
 	c.router.ReleaseSession(endedAt, s.id, now)
 	if err == nil {
 		c.router.HandleReply(endedAt, s.id, now)

@@ -76,6 +76,7 @@ func (c *Client) handleStepTimer() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.timerAt = time.Time{}
+	c.router.HandleInputLag(socket.GetInputLag())
 	c.stepRouterIfDue(time.Now())
 }
 
@@ -93,7 +94,6 @@ func (c *Client) skipStep(now time.Time) bool {
 	if !c.checkAt.IsZero() && !now.Before(c.checkAt) || c.config.GetTopology != nil {
 		return false
 	}
-	c.router.HandleInputLag(socket.GetInputLag())
 	stepAt, isSkipped := c.router.SkipStep(now)
 	if isSkipped {
 		c.stepAt = stepAt
@@ -313,6 +313,7 @@ func (c *Client) receiveUpdates(ctx context.Context, s *session, resume func()) 
 			c.mutex.Unlock()
 			return ErrClosed
 		}
+		c.router.HandleInputLag(socket.GetInputLag())
 		c.router.HandleMessage(now, s.id)
 		if update.SessionAge > 0 {
 			c.router.HandleSessionAge(s.id, update.SessionAge)

@@ -30,10 +30,11 @@ func (s *Session) getCorroboratedDelay(now time.Time) time.Duration {
 	return max(min(s.delay.Get(now)-normalDelay, corroborationFactor*(s.otherDelay.Get(now)-normalDelay)), 0)
 }
 
-// isLateAlone reports whether, at its last message, s was later than its node or any other explained.
+// isLateAlone reports whether, at its last message, s was later than its node or any other explained: the margin
+// covers twice the announced delay.
 // Behind a gateway the client cannot tell which of the two was.
 func (s *Session) isLateAlone() bool {
-	return s.Gateway == 0 && s.delay.Get(s.receivedAt)-normalDelay > max(s.observedDelay, s.flow.Delay)
+	return s.Gateway == 0 && s.delay.Get(s.receivedAt)-normalDelay > max(s.observedDelay, 2*s.flow.Delay)
 }
 
 // compareDelays samples the other sessions, at most once in each IdleTimeout.

@@ -69,7 +69,8 @@ func (r *Router) HandleFlow(id SessionID, flow kv.Flow) {
 	}
 }
 
-// HandleMessage records that a session received an Update or a reply.
+// HandleMessage records that a session received an Update or a reply. The input lag is no part of its delay: every
+// deadline allows for that already, and a comparison with other nodes would add messages to the process's backlog.
 func (r *Router) HandleMessage(now time.Time, id SessionID) {
 	s := r.findSession(id)
 	if s == nil {
@@ -85,13 +86,13 @@ func (r *Router) HandleMessage(now time.Time, id SessionID) {
 		}
 	case s.unresponsive && now.Sub(s.unresponsiveAt) >= unresponsiveRetention:
 	case s.isProbed:
-		r.recordDelay(s, now.Sub(s.probedAt))
+		r.recordDelay(s, now.Sub(s.probedAt)-r.inputLag)
 	case r.isAttached(s) && s.Gateway == 0:
 		// A gateway's heartbeats are not messages of a session.
 		// A message before the heartbeat is due says nothing of its own delay. None was due while the session was idle.
 		if lateness := now.Sub(getLater(s.receivedAt, s.attachedAt)) -
 			s.flow.HeartbeatInterval; lateness > -normalDelay/2 {
-			r.recordDelay(s, lateness)
+			r.recordDelay(s, lateness-r.inputLag)
 		}
 	}
 	if s.delay.Get(now) < normalDelay {

@@ -5,7 +5,7 @@ import "time"
 // minRecheckDelay bounds the steps of a client that waits for its process to read its input.
 const minRecheckDelay = 20 * time.Millisecond
 
-// HandleInputLag records the result of socket.GetInputLag. It precedes each Step.
+// HandleInputLag records the result of socket.GetInputLag. It precedes each message, Step and SkipStep.
 func (r *Router) HandleInputLag(lag time.Duration) { r.inputLag = lag }
 
 // hasPassed reports whether the process has read its input up to deadline, and otherwise schedules a Step. The message

@@ -12,7 +12,8 @@ import (
 
 // GetCheckDelay returns the time from the only request of a session until the driver must call Step.
 func (r *Router) GetCheckDelay(id SessionID) time.Duration {
-	return min(r.findSession(id).getProbeDelay(), pingDelay)
+	s := r.findSession(id)
+	return min(s.getProbeDelay(), pingDelay+r.getMargin(s))
 }
 
 // AcquireSession returns the session for a request, or 0 if there is none. It

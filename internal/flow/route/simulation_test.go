@@ -247,6 +247,7 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 	}
 	for len(session.inFlight) > 0 && !session.inFlight[0].arrivesAt.After(s.now) {
 		update, session.inFlight = session.inFlight[0], session.inFlight[1:]
+		s.reportInputLag()
 		s.router.HandleMessage(s.now, session.id)
 		s.router.HandleFlow(session.id,
 			cmp.Or(update.flow, kv.Flow{Credit: kv.MaxCredit, HeartbeatInterval: kv.ActiveHeartbeatInterval}))
@@ -294,6 +295,7 @@ func (s *simulation) advanceRequest(request *simulatedRequest) (done bool) {
 		return false
 	}
 	s.endAttempt(session, request)
+	s.reportInputLag()
 	s.router.HandleReply(s.now, session.id, request.sentAt)
 	s.skipStep()
 	s.maxLatency = max(s.maxLatency, s.now.Sub(request.startedAt))

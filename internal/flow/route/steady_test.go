@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -21,6 +22,27 @@ func TestSteadyClientStepsOnlyForItsReports(t *testing.T) {
 			maxCount := int(3 * (duration/reportInterval + 1))
 			s.requireTrue(s.stepCount <= maxCount, "%d steps in %v with a request every %v, expected at most %d",
 				s.stepCount, duration, requestInterval, maxCount)
+		}
+	}
+}
+
+func TestExplainedDelayCausesNoProbes(t *testing.T) {
+	const maxDelay = 400 * time.Millisecond
+	for seed := range testsupport.GetSeedCount(20) {
+		for _, isAnnounced := range []bool{false, true} {
+			s := startSimulation(t, seed, true)
+			node := s.getActiveNode()
+			if node.maxDelay = maxDelay; isAnnounced {
+				node.flow = kv.Flow{Credit: 1, HeartbeatInterval: kv.ActiveHeartbeatInterval, Delay: maxDelay / 2}
+			} else {
+				s.minInputLag = maxDelay
+			}
+			s.runFor(3 * time.Second)
+			s.probeCount = 0
+			s.runFor(time.Minute)
+			// A move to the preferred node has a probe of its own.
+			s.requireTrue(s.probeCount <= s.attachCount, "%d probes and %d attaches with isAnnounced %t",
+				s.probeCount, s.attachCount, isAnnounced)
 		}
 	}
 }
