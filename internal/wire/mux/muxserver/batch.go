@@ -50,6 +50,12 @@ type batchTable struct {
 	open  map[batchKey]*batch
 }
 
+// areReadsPrompt reports whether the next reply is likely to precede a delayed ACK. Otherwise an immediate ACK costs
+// less than one that a timer sends.
+func (t *batchTable) areReadsPrompt() bool {
+	return time.Duration(t.lastDurations[mux.MethodDo].Load()) < ackDelay
+}
+
 // decodeEarly sets call.request if the call may join a batch. The read loop calls it.
 func (call *serverCall) decodeEarly() {
 	h := call.channel

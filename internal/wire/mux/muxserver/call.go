@@ -13,8 +13,12 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// A call of slowCallDuration, with its wait to be read, may have outlasted the kernel's delayed ACK.
-const slowCallDuration = 25 * time.Millisecond
+const (
+	// ackDelay is how long the kernel waits for a reply that can carry the ACK of a request.
+	ackDelay = 40 * time.Millisecond
+	// A call of slowCallDuration, with its wait to be read, may have outlasted that.
+	slowCallDuration = 25 * time.Millisecond
+)
 
 // serverCall is a call whose reply has not been sent.
 type serverCall struct {
@@ -143,7 +147,8 @@ func (call *serverCall) finish(response any, err error) (reply mux.Message, hasO
 	}
 	if h.session != nil {
 		h.session.queuePendingUpdate()
-		if !h.isMultiplexed() && !hasOtherCalls && time.Since(call.startedAt) >= slowCallDuration {
+		if !h.isMultiplexed() && !hasOtherCalls && time.Since(call.startedAt) >= slowCallDuration &&
+			h.connection.server.batches.areReadsPrompt() {
 			socket.DelayAcks(h.peer.Conn)
 		}
 	}
