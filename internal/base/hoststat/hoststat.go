@@ -3,6 +3,7 @@ package hoststat
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"time"
 
@@ -34,10 +35,9 @@ func ReadCounters() (Counters, error) {
 		return Counters{}, err
 	}
 	hostname, hostnameErr := os.Hostname()
-	statistics, statisticsErr := filesystem.Stat()
+	cpu, cpuErr := readCPUTotal()
 	snmp, snmpErr := self.Snmp()
 	// User and Nice already include the guest times.
-	cpu := statistics.CPUTotal
 	counters := Counters{
 		Hostname: hostname, StolenSeconds: cpu.Steal,
 		BusySeconds: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ,
@@ -51,7 +51,25 @@ func ReadCounters() (Counters, error) {
 			counters.SegmentCount += *count
 		}
 	}
-	return counters, errors.Join(hostnameErr, statisticsErr, snmpErr)
+	return counters, errors.Join(hostnameErr, cpuErr, snmpErr)
+}
+
+// readCPUTotal parses only the first line of /proc/stat, because a node calls it ten times a second. procfs parses one
+// for each core.
+func readCPUTotal() (cpu procfs.CPUStat, _ error) {
+	const ticksPerSecond = 100 // USER_HZ
+	text, err := os.ReadFile("/proc/stat")
+	if err != nil {
+		return cpu, err
+	}
+	fields := []any{&cpu.User, &cpu.Nice, &cpu.System, &cpu.Idle, &cpu.Iowait, &cpu.IRQ, &cpu.SoftIRQ, &cpu.Steal}
+	if _, err := fmt.Sscanf(string(text), "cpu %f %f %f %f %f %f %f %f", fields...); err != nil {
+		return procfs.CPUStat{}, fmt.Errorf("parse /proc/stat: %w", err)
+	}
+	for _, field := range fields {
+		*field.(*float64) /= ticksPerSecond
+	}
+	return cpu, nil
 }
 
 // GetThreadCPUTime returns the CPU time of the calling thread, to which the caller must be locked.
