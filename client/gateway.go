@@ -144,5 +144,5 @@ func (g *gatewayConnection) openSession(
 		return nil, err
 	}
 	onConnect()
-	return &socketConnection{Connection: opened, conn: g.conn}, nil
+	return &socketConnection{Connection: *opened, conn: g.conn}, nil
 }

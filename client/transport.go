@@ -32,7 +32,8 @@ type connection interface {
 }
 
 type socketConnection struct {
-	*wire.Connection
+	// Connection is a copy, which saves each message a cache miss.
+	wire.Connection
 	conn net.Conn
 }
 
@@ -59,5 +60,5 @@ func (c *Config) dialNode(
 	if err != nil {
 		return nil, err
 	}
-	return &socketConnection{Connection: opened, conn: conn}, nil
+	return &socketConnection{Connection: *opened, conn: conn}, nil
 }

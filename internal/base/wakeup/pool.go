@@ -43,6 +43,13 @@ type Pool struct {
 	isClosed bool
 }
 
+// SetMaxIdleCount sets MaxIdleCount while p is in use.
+func (p *Pool) SetMaxIdleCount(count int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.MaxIdleCount = count
+}
+
 // StartTask queues task. It never blocks.
 func (p *Pool) StartTask(task Task) { p.queueTask(&p.normal, task) }
 
@@ -84,7 +91,7 @@ func (p *Pool) runWorker() {
 			task.RunTask()
 			p.mutex.Lock()
 		}
-		if p.isClosed || len(p.idle) == p.MaxIdleCount {
+		if p.isClosed || len(p.idle) >= p.MaxIdleCount {
 			close(wake)
 		} else {
 			p.idle = append(p.idle, wake)

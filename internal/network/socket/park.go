@@ -2,7 +2,7 @@ package socket
 
 import "github.com/zorvanne/cutover/internal/base/wakeup"
 
-// Readers resumes the process's parked readers. Its workers end once no reader is ready.
+// Readers resumes the process's parked readers. Without the poller, its workers end once no reader is ready.
 var Readers wakeup.Pool
 
 // Parker is a connection whose reader can wait for input without a goroutine.

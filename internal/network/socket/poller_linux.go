@@ -19,6 +19,8 @@ const (
 	maxPollEvents = 256
 	// maxEmptyPollCount is the number of polls without an event after which the poller blocks.
 	maxEmptyPollCount = 4
+	// maxIdleReaderCount workers of Readers last as long as the poller, or each poll would grow new stacks.
+	maxIdleReaderCount = 8
 )
 
 // poller watches sockets in place of the runtime's poller, which has two defects at thousands of sockets:
@@ -55,6 +57,7 @@ var getPoller = sync.OnceValues(func() (*poller, error) {
 	}
 	p := &poller{socketSet: socketSet, peerSet: peerSet, wakeSet: os.NewFile(uintptr(wakeSet), "epoll")}
 	runningPoller.Store(p)
+	Readers.SetMaxIdleCount(maxIdleReaderCount)
 	go p.run()
 	go p.watchPeers()
 	return p, nil

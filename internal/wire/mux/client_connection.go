@@ -30,9 +30,9 @@ type connection struct {
 
 	// resumeReading is nil unless the reader may park.
 	resumeReading func()
-	// incoming and opened belong to the read loop.
-	incoming Assembler
-	opened   bool
+	// These belong to the read loop.
+	incoming          Assembler
+	opened, hasParked bool
 
 	liveness livenessPolicy
 	// root.mutex guards timer, which is nil if multiplexer detects idle timeouts.
@@ -63,7 +63,10 @@ func (c *connection) performHandshake(ctx context.Context, hello *kv.Hello) erro
 			sessionFragmentBytes
 		c.resumeReading = func() {
 			// The receiver then shares the reader's worker. Clients that never park share nothing with each other.
-			c.root.updateArrived.SetPool(&socket.Readers)
+			if !c.hasParked {
+				c.hasParked = true
+				c.root.updateArrived.SetPool(&socket.Readers)
+			}
 			c.runReader()
 		}
 	}
