@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"sync"
 )
 
@@ -81,7 +82,7 @@ func (f *Format) Set(name string) (err error) {
 func (*Format) Type() string { return "v1|v2" }
 
 // Append appends the encoding of *pointerToStruct to buffer. The encoding is
-// deterministic, and is not self-delimiting: the caller frames it.
+// deterministic, and is not self-delimiting: the caller frames it. Any spare capacity of buffer may be overwritten.
 func (f Format) Append(buffer []byte, pointerToStruct any) []byte {
 	plan, value := inspectMessage(pointerToStruct)
 	switch f {
@@ -126,13 +127,12 @@ type Reserver interface {
 func (f Format) UnmarshalWithin(data []byte, pointerToStruct any, reserver Reserver) error {
 	plan, value := inspectMessage(pointerToStruct)
 	value.Elem().SetZero()
-	state := newDecoder(data)
-	state.reserver = reserver
+	state := newDecoder(len(data), reserver)
 	switch f {
 	case V1:
-		state.readStructV1(plan, value.UnsafePointer())
+		state.readStructV1(slices.Clip(data), plan, value.UnsafePointer())
 	case V2:
-		state.readMessageV2(plan, value.UnsafePointer())
+		state.readMessageV2(slices.Clip(data), plan, value.UnsafePointer())
 	default:
 		panic(fmt.Sprintf("codec: invalid format %d", uint8(f)))
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"reflect"
+	"slices"
 	"unsafe"
 )
 
@@ -18,9 +19,9 @@ const (
 	UnreservedBytes = 2 << 10
 )
 
-// decoder holds the unread input. The first failure empties it, which ends every loop.
+// decoder is the state of one Unmarshal. Its methods take the unread input and return what remains of it, which is
+// empty after a failure.
 type decoder struct {
-	data             []byte
 	depth            int
 	allocatableBytes uint64
 	err              error
@@ -29,73 +30,66 @@ type decoder struct {
 	reservedBytes uint64
 }
 
-func newDecoder(data []byte) decoder {
+func newDecoder(inputBytes int, reserver Reserver) decoder {
 	return decoder{
-		data: data, allocatableBytes: allocationBaseBytes + allocationRatio*uint64(len(data)),
+		allocatableBytes: allocationBaseBytes + allocationRatio*uint64(inputBytes), reserver: reserver,
 		reservedBytes: UnreservedBytes,
 	}
 }
 
-func (d *decoder) failf(format string, arguments ...any) {
+// failf records the first failure, and returns the empty input.
+func (d *decoder) failf(format string, arguments ...any) []byte {
 	if d.err == nil {
 		d.err = fmt.Errorf(format, arguments...)
 	}
-	d.data = nil
+	return nil
 }
 
-func (d *decoder) readVarint() uint64 {
-	if len(d.data) > 0 && d.data[0] < 0x80 {
-		value := d.data[0]
-		d.data = d.data[1:]
-		return uint64(value)
+func (d *decoder) readBytes(data []byte, size uint64) (value, remaining []byte) {
+	if size > uint64(len(data)) {
+		return nil, d.failf("length %d exceeds the %d remaining bytes", size, len(data))
 	}
-	value, size := binary.Uvarint(d.data)
-	if size <= 0 {
-		d.failf("varint is truncated or exceeds 64 bits")
-		return 0
-	}
-	d.data = d.data[size:]
-	return value
+	return data[:size], data[size:]
 }
 
-func (d *decoder) readBytes(size uint64) []byte {
-	if size > uint64(len(d.data)) {
-		d.failf("length %d exceeds the %d remaining bytes", size, len(d.data))
-		return nil
+func (d *decoder) readPrefixedBytes(data []byte) (value, remaining []byte) {
+	size, data := d.readVarint(data)
+	if size <= uint64(len(data)) {
+		return data[:size], data[size:]
 	}
-	value := d.data[:size:size]
-	d.data = d.data[size:]
-	return value
+	return d.readBytes(data, size)
 }
 
-func (d *decoder) readFixed64() uint64 {
-	if value := d.readBytes(8); value != nil {
-		return binary.LittleEndian.Uint64(value)
+func (d *decoder) readFixed64(data []byte) (bits uint64, remaining []byte) {
+	value, remaining := d.readBytes(data, 8)
+	if value != nil {
+		bits = binary.LittleEndian.Uint64(value)
 	}
-	return 0
+	return bits, remaining
 }
 
 // readString reads a length-prefixed string or []byte into address.
-func (d *decoder) readString(plan *valuePlan, address unsafe.Pointer) {
-	value := d.readBytes(d.readVarint())
+func (d *decoder) readString(data []byte, valueKind kind, address unsafe.Pointer) []byte {
+	value, remaining := d.readPrefixedBytes(data)
 	switch {
-	case plan.kind == kindString:
+	case valueKind == kindString:
 		*(*string)(address) = string(value)
 	case len(value) == 0:
 		*(*[]byte)(address) = nil
 	default:
-		*(*[]byte)(address) = value
+		*(*[]byte)(address) = slices.Clip(value)
 	}
+	return remaining
 }
 
-func (d *decoder) storeScalar(plan *valuePlan, address unsafe.Pointer, bits uint64) {
+// storeScalar returns remaining unless bits overflows the field.
+func (d *decoder) storeScalar(remaining []byte, plan *valuePlan, address unsafe.Pointer, bits uint64) []byte {
 	if plan.size == 8 {
 		*(*uint64)(address) = bits
-		return
+		return remaining
 	}
 	if plan.extendScalar(bits) != bits || plan.kind == kindBool && bits > 1 {
-		d.failf("value %d overflows field %s", bits, plan.name)
-		return
+		return d.failf("value %d overflows field %s", bits, plan.name)
 	}
 	switch plan.size {
 	case 4:
@@ -105,6 +99,7 @@ func (d *decoder) storeScalar(plan *valuePlan, address unsafe.Pointer, bits uint
 	default:
 		*(*uint8)(address) = uint8(bits)
 	}
+	return remaining
 }
 
 // enterStruct reports whether another level of nesting is allowed. If so, the caller decrements depth afterwards.
@@ -157,5 +152,5 @@ func (d *decoder) growSlice(plan *valuePlan, slice *sliceHeader, count int) bool
 }
 
 func appendString(buffer []byte, value string) []byte {
-	return append(binary.AppendUvarint(buffer, uint64(len(value))), value...)
+	return append(appendVarint(buffer, uint64(len(value))), value...)
 }

@@ -5,7 +5,10 @@ import (
 	"reflect"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"unsafe"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // maxFieldNumber is the highest number that fits a V2 tag.
@@ -28,11 +31,12 @@ const (
 	kindUnknown
 )
 
-// valuePlan describes a struct field or a slice element.
+// valuePlan describes a struct field or a slice element. It fills one cache line.
 type valuePlan struct {
 	kind      kind
 	typeV2    typeV2
-	offset    uintptr
+	wireType  protowire.Type
+	offset    uint32
 	size      uintptr
 	target    *structPlan // for kindStruct and kindPointer
 	element   *valuePlan  // for kindSlice
@@ -42,11 +46,46 @@ type valuePlan struct {
 
 // structPlan lists the exported fields of a struct. It is immutable once published.
 type structPlan struct {
-	structType reflect.Type
-	size       uintptr
-	fields     []valuePlan // indexed by field number minus 1
-	// probes has an element for each declared field, in order. An encoder reads the plans of only the nonzero ones.
+	// probes has an element for each declared field, in order. An encoder reads the plans of only a few of them.
 	probes []fieldProbe
+	// summaries and fields are indexed by field number minus 1.
+	summaries []fieldSummary
+	fields    []valuePlan
+	// hasVariableSize is false if the struct holds only scalars, directly or in struct fields.
+	hasVariableSize bool
+	size            uintptr
+	structType      reflect.Type
+}
+
+// shape names the fields that are encoded and decoded without their valuePlan, which is rarely in the cache.
+type shape uint8
+
+const (
+	shapeOther shape = iota
+	shapeUnsigned64
+	shapeSigned64
+	shapeBytes
+)
+
+func (p *valuePlan) getShape() shape {
+	switch {
+	case p.kind == kindUnsigned && p.size == 8:
+		return shapeUnsigned64
+	case p.kind == kindSigned && p.size == 8:
+		return shapeSigned64
+	case p.kind == kindBytes:
+		return shapeBytes
+	}
+	return shapeOther
+}
+
+// fieldSummary is the part of a valuePlan that a decoder needs for every field.
+type fieldSummary struct {
+	offset   uint32
+	kind     kind
+	shape    shape
+	typeV2   typeV2
+	wireType protowire.Type
 }
 
 // fieldProbe locates the bytes that are zero if a field is omitted: a scalar, a pointer or a length.
@@ -55,17 +94,20 @@ type fieldProbe struct {
 	// size is 0 for a struct, which has no such bytes.
 	size       uint8
 	fieldIndex uint8
+	shape      shape
 }
+
+const lengthOffset = unsafe.Offsetof(sliceHeader{}.length)
 
 func newProbe(fieldIndex int, field *valuePlan) fieldProbe {
 	offset, size := field.offset, field.size
 	switch field.kind {
 	case kindString, kindBytes, kindSlice:
-		offset, size = offset+unsafe.Offsetof(sliceHeader{}.length), unsafe.Sizeof(sliceHeader{}.length)
+		offset, size = offset+uint32(lengthOffset), unsafe.Sizeof(sliceHeader{}.length)
 	case kindStruct:
 		size = 0
 	}
-	return fieldProbe{uint32(offset), uint8(size), uint8(fieldIndex)}
+	return fieldProbe{offset, uint8(size), uint8(fieldIndex), field.getShape()}
 }
 
 // isZero may return false for a zero field.
@@ -76,15 +118,44 @@ func (p fieldProbe) isZero(base unsafe.Pointer) bool {
 	return p.size == 1 && *(*uint8)(unsafe.Add(base, p.offset)) == 0
 }
 
+// loadBits returns the field of shapeUnsigned64 or shapeSigned64, and loadBytes that of shapeBytes.
+func (p fieldProbe) loadBits(base unsafe.Pointer) uint64 {
+	return *(*uint64)(unsafe.Add(base, p.offset))
+}
+
+func (p fieldProbe) loadBytes(base unsafe.Pointer) string {
+	return getBytes(unsafe.Add(base, uintptr(p.offset)-lengthOffset))
+}
+
 // sliceHeader has the memory layout of every slice.
 type sliceHeader struct {
 	data             unsafe.Pointer
 	length, capacity int
 }
 
-var planCache sync.Map // reflect.Type to *structPlan
+const planSlotBits = 12
+
+var (
+	planCache sync.Map // reflect.Type to *structPlan
+	// planSlots precedes planCache, whose search misses the cache several times. The first type keeps a slot.
+	planSlots [1 << planSlotBits]atomic.Pointer[structPlan]
+)
 
 func getPlan(structType reflect.Type) *structPlan {
+	const hashMultiplier = 0x9e3779b97f4a7c15
+	slot := &planSlots[uint64(reflect.ValueOf(structType).Pointer())*hashMultiplier>>(64-planSlotBits)]
+	first := slot.Load()
+	if first != nil && first.structType == structType {
+		return first
+	}
+	plan := findOrCompilePlan(structType)
+	if first == nil {
+		slot.Store(plan)
+	}
+	return plan
+}
+
+func findOrCompilePlan(structType reflect.Type) *structPlan {
 	if plan, found := planCache.Load(structType); found {
 		return plan.(*structPlan)
 	}
@@ -109,7 +180,7 @@ func compileStruct(structType reflect.Type, compiled map[reflect.Type]*structPla
 	for field := range structType.Fields() {
 		if field.IsExported() {
 			value := compileValue(field.Type, structType.String()+"."+field.Name, compiled)
-			value.offset = field.Offset
+			value.offset = uint32(field.Offset)
 			plan.addField(field.Tag, value)
 		}
 	}
@@ -117,8 +188,13 @@ func compileStruct(structType reflect.Type, compiled map[reflect.Type]*structPla
 		panic(fmt.Sprintf("codec: %s has only unexported fields, so its value would be lost", structType))
 	}
 	for index := range plan.fields {
-		if field := &plan.fields[index]; field.kind != kindUnknown {
+		field := &plan.fields[index]
+		plan.summaries = append(plan.summaries,
+			fieldSummary{field.offset, field.kind, field.getShape(), field.typeV2, field.wireType})
+		if field.kind != kindUnknown {
 			plan.probes = append(plan.probes, newProbe(index, field))
+			plan.hasVariableSize = plan.hasVariableSize ||
+				!field.isScalar() && (field.kind != kindStruct || field.target.hasVariableSize)
 		}
 	}
 	return plan
@@ -139,7 +215,7 @@ func (p *structPlan) addField(tag reflect.StructTag, field valuePlan) {
 }
 
 func (p *structPlan) hasField(number uint64) bool {
-	return number-1 < uint64(len(p.fields)) && p.fields[number-1].kind != kindUnknown
+	return number-1 < uint64(len(p.summaries)) && p.summaries[number-1].kind != kindUnknown
 }
 
 func compileValue(valueType reflect.Type, name string, compiled map[reflect.Type]*structPlan) valuePlan {
@@ -172,7 +248,7 @@ func compileValue(valueType reflect.Type, name string, compiled map[reflect.Type
 	default:
 		panic(fmt.Sprintf("codec: field %s has unsupported type %s", name, valueType))
 	}
-	plan.typeV2 = getTypeV2(plan.kind)
+	plan.typeV2, plan.wireType = getTypeV2(plan.kind), getWireType(plan.kind)
 	return plan
 }
 

@@ -10,18 +10,22 @@ import (
 // V1 is proto3: field numbers start at 1, zero values are omitted, signed integers
 // are int64, and slices of scalars are packed. Unknown fields are skipped.
 
-func (p *valuePlan) getWireType() protowire.Type {
+func getWireType(valueKind kind) protowire.Type {
 	switch {
-	case p.kind < kindFloat:
+	case valueKind < kindFloat:
 		return protowire.VarintType
-	case p.kind == kindFloat:
+	case valueKind == kindFloat:
 		return protowire.Fixed64Type
 	}
 	return protowire.BytesType
 }
 
-func appendTag(buffer []byte, fieldIndex int, field *valuePlan) []byte {
-	return binary.AppendUvarint(buffer, uint64(fieldIndex+1)<<3|uint64(field.getWireType()))
+func appendTag(buffer []byte, fieldIndex int, wireType protowire.Type) []byte {
+	tag := (fieldIndex+1)<<3 | int(wireType)
+	if tag < 0x80 {
+		return append(buffer, byte(tag))
+	}
+	return append(buffer, byte(tag)|0x80, byte(tag>>7))
 }
 
 func appendStructV1(buffer []byte, plan *structPlan, base unsafe.Pointer) []byte {
@@ -30,16 +34,26 @@ func appendStructV1(buffer []byte, plan *structPlan, base unsafe.Pointer) []byte
 			continue
 		}
 		i := int(probe.fieldIndex)
+		switch probe.shape {
+		case shapeUnsigned64, shapeSigned64:
+			buffer = appendVarint(appendTag(buffer, i, protowire.VarintType), probe.loadBits(base))
+			continue
+		case shapeBytes:
+			if value := probe.loadBytes(base); value != "" {
+				buffer = appendString(appendTag(buffer, i, protowire.BytesType), value)
+			}
+			continue
+		}
 		field := &plan.fields[i]
 		address := unsafe.Add(base, field.offset)
 		switch field.kind {
-		case kindString, kindBytes:
+		case kindString:
 			if value := getBytes(address); value != "" {
-				buffer = appendString(appendTag(buffer, i, field), value)
+				buffer = appendString(appendTag(buffer, i, field.wireType), value)
 			}
 		case kindStruct:
 			start := len(buffer)
-			buffer = appendTag(buffer, i, field)
+			buffer = appendTag(buffer, i, field.wireType)
 			lengthIndex := len(buffer)
 			buffer = appendNestedV1(buffer, field.target, address)
 			if buffer[lengthIndex] == 0 {
@@ -47,7 +61,7 @@ func appendStructV1(buffer []byte, plan *structPlan, base unsafe.Pointer) []byte
 			}
 		case kindPointer:
 			if target := *(*unsafe.Pointer)(address); target != nil {
-				buffer = appendNestedV1(appendTag(buffer, i, field), field.target, target)
+				buffer = appendNestedV1(appendTag(buffer, i, field.wireType), field.target, target)
 			}
 		case kindSlice:
 			if slice := (*sliceHeader)(address); slice.length > 0 {
@@ -55,7 +69,7 @@ func appendStructV1(buffer []byte, plan *structPlan, base unsafe.Pointer) []byte
 			}
 		default:
 			if bits := field.loadScalar(address); bits != 0 {
-				buffer = appendScalarV1(appendTag(buffer, i, field), field, bits)
+				buffer = appendScalarV1(appendTag(buffer, i, field.wireType), field, bits)
 			}
 		}
 	}
@@ -66,22 +80,30 @@ func appendScalarV1(buffer []byte, plan *valuePlan, bits uint64) []byte {
 	if plan.kind == kindFloat {
 		return binary.LittleEndian.AppendUint64(buffer, bits)
 	}
-	return binary.AppendUvarint(buffer, bits)
+	return appendVarint(buffer, bits)
 }
 
+// appendNestedV1 reserves two bytes for the length of a struct that may hold a value. Moving a short encoding back
+// costs less than moving the value once for each level of nesting.
 func appendNestedV1(buffer []byte, plan *structPlan, base unsafe.Pointer) []byte {
-	return fillLength(appendStructV1(append(buffer, 0), plan, base), len(buffer))
+	if plan.hasVariableSize {
+		return fillLength(appendStructV1(append(buffer, 0, 0), plan, base), len(buffer), 2)
+	}
+	return fillLength(appendStructV1(append(buffer, 0), plan, base), len(buffer), 1)
 }
 
-// fillLength writes the length of the bytes after lengthIndex, where one byte was
-// reserved for it. It moves those bytes if the length needs more than one.
-func fillLength(buffer []byte, lengthIndex int) []byte {
-	length := len(buffer) - lengthIndex - 1
-	if length >= 0x80 {
-		size := protowire.SizeVarint(uint64(length))
-		buffer = append(buffer, make([]byte, size-1)...)
-		for body := buffer[lengthIndex+1:]; len(body) > size-1; {
-			body = moveLastPiece(body, size-1)
+// fillLength writes the length of the bytes that follow the reservedBytes at lengthIndex. It moves those bytes if the
+// length has another size.
+func fillLength(buffer []byte, lengthIndex, reservedBytes int) []byte {
+	start := lengthIndex + reservedBytes
+	length := len(buffer) - start
+	switch missingBytes := protowire.SizeVarint(uint64(length)) - reservedBytes; {
+	case missingBytes < 0:
+		buffer = append(buffer[:start+missingBytes], buffer[start:]...)
+	case missingBytes > 0:
+		buffer = append(buffer, make([]byte, missingBytes)...)
+		for body := buffer[start:]; len(body) > missingBytes; {
+			body = moveLastPiece(body, missingBytes)
 		}
 	}
 	binary.PutUvarint(buffer[lengthIndex:], uint64(length))
@@ -102,15 +124,15 @@ func moveLastPiece(body []byte, gapSize int) []byte {
 func appendSliceV1(buffer []byte, fieldIndex int, field *valuePlan, slice *sliceHeader) []byte {
 	element := field.element
 	if element.isScalar() {
-		buffer = append(appendTag(buffer, fieldIndex, field), 0)
+		buffer = append(appendTag(buffer, fieldIndex, field.wireType), 0)
 		lengthIndex := len(buffer) - 1
 		for i := range slice.length {
 			buffer = appendScalarV1(buffer, element, element.loadScalar(slice.getElement(i, element)))
 		}
-		return fillLength(buffer, lengthIndex)
+		return fillLength(buffer, lengthIndex, 1)
 	}
 	for i := range slice.length {
-		buffer = appendTag(buffer, fieldIndex, field)
+		buffer = appendTag(buffer, fieldIndex, field.wireType)
 		if address := slice.getElement(i, element); element.target == nil {
 			buffer = appendString(buffer, getBytes(address))
 		} else {
@@ -120,117 +142,131 @@ func appendSliceV1(buffer []byte, fieldIndex int, field *valuePlan, slice *slice
 	return buffer
 }
 
-// readStructV1 consumes all of d.data.
-func (d *decoder) readStructV1(plan *structPlan, base unsafe.Pointer) {
+// readStructV1 consumes all of data.
+func (d *decoder) readStructV1(data []byte, plan *structPlan, base unsafe.Pointer) {
 	if !d.enterStruct() {
 		return
 	}
-	for len(d.data) > 0 {
-		tag := d.readVarint()
-		number, wireType := tag>>3, protowire.Type(tag&7)
-		if number == 0 {
-			d.failf("%s has a field with number 0", plan.structType)
-			break
+	for len(data) > 0 {
+		tag := uint64(data[0])
+		if tag < 0x80 {
+			data = data[1:]
+		} else {
+			tag, data = d.readVarint(data)
 		}
+		number, wireType := tag>>3, protowire.Type(tag&7)
 		if !plan.hasField(number) {
-			d.skipValueV1(wireType)
+			if number == 0 {
+				d.failf("%s has a field with number 0", plan.structType)
+				break
+			}
+			data = d.skipValueV1(data, wireType)
 			continue
 		}
-		field := &plan.fields[number-1]
-		if wireType != field.getWireType() {
-			d.failf("field %s has wire type %d, expected %d", field.name, wireType, field.getWireType())
-			break
-		}
-		switch address := unsafe.Add(base, field.offset); {
-		case field.kind != kindSlice:
-			d.readValueV1(field, address)
-		case field.element.isScalar():
-			d.readPackedV1(field, (*sliceHeader)(address))
+		summary := &plan.summaries[number-1]
+		switch address := unsafe.Add(base, summary.offset); {
+		case wireType != summary.wireType:
+			data = d.failf("field %s has wire type %d, expected %d", plan.fields[number-1].name, wireType,
+				summary.wireType)
+		case summary.shape == shapeBytes:
+			data = d.readString(data, kindBytes, address)
+		case summary.shape != shapeOther:
+			*(*uint64)(address), data = d.readVarint(data)
+		case summary.kind != kindSlice:
+			data = d.readValueV1(data, &plan.fields[number-1], address)
+		case plan.fields[number-1].element.isScalar():
+			data = d.readPackedV1(data, &plan.fields[number-1], (*sliceHeader)(address))
 		default:
-			d.readElementV1(field, (*sliceHeader)(address), tag)
+			data = d.readElementV1(data, &plan.fields[number-1], (*sliceHeader)(address), tag)
 		}
 	}
 	d.depth--
 }
 
-func (d *decoder) skipValueV1(wireType protowire.Type) {
+func (d *decoder) skipValueV1(data []byte, wireType protowire.Type) []byte {
 	switch wireType {
 	case protowire.VarintType:
-		d.readVarint()
+		_, data = d.readVarint(data)
 	case protowire.Fixed64Type:
-		d.readBytes(8)
+		_, data = d.readBytes(data, 8)
 	case protowire.BytesType:
-		d.readBytes(d.readVarint())
+		_, data = d.readPrefixedBytes(data)
 	case protowire.Fixed32Type:
-		d.readBytes(4)
+		_, data = d.readBytes(data, 4)
 	default:
-		d.failf("unsupported wire type %d", wireType)
+		return d.failf("unsupported wire type %d", wireType)
 	}
+	return data
 }
 
-// enterValueV1 limits d.data to the next length-prefixed value and returns the input after it.
-func (d *decoder) enterValueV1() (remaining []byte) {
-	value := d.readBytes(d.readVarint())
-	remaining, d.data = d.data, value
+// leaveValueV1 returns remaining, the input after a length-prefixed value, unless reading that value has failed.
+func (d *decoder) leaveValueV1(remaining []byte) []byte {
+	if d.err != nil {
+		return nil
+	}
 	return remaining
 }
 
-func (d *decoder) leaveValueV1(remaining []byte) {
-	if d.err == nil {
-		d.data = remaining
-	}
-}
-
-func (d *decoder) readValueV1(plan *valuePlan, address unsafe.Pointer) {
+func (d *decoder) readValueV1(data []byte, plan *valuePlan, address unsafe.Pointer) []byte {
+	var bits uint64
 	switch plan.kind {
 	case kindString, kindBytes:
-		d.readString(plan, address)
+		return d.readString(data, plan.kind, address)
 	case kindStruct, kindPointer:
-		if target := d.allocateStruct(plan, address); target != nil {
-			remaining := d.enterValueV1()
-			d.readStructV1(plan.target, target)
-			d.leaveValueV1(remaining)
+		target := d.allocateStruct(plan, address)
+		if target == nil {
+			return nil
 		}
+		value, remaining := d.readPrefixedBytes(data)
+		d.readStructV1(value, plan.target, target)
+		return d.leaveValueV1(remaining)
 	case kindFloat:
-		d.storeScalar(plan, address, d.readFixed64())
+		bits, data = d.readFixed64(data)
 	default:
-		d.storeScalar(plan, address, d.readVarint())
+		bits, data = d.readVarint(data)
 	}
+	return d.storeScalar(data, plan, address, bits)
 }
 
-func (d *decoder) readPackedV1(field *valuePlan, slice *sliceHeader) {
-	remaining := d.enterValueV1()
-	count := len(d.data) / 8
+func (d *decoder) readPackedV1(data []byte, field *valuePlan, slice *sliceHeader) []byte {
+	packed, remaining := d.readPrefixedBytes(data)
+	count := len(packed) / 8
 	if field.element.kind != kindFloat {
 		count = 0
-		for _, value := range d.data {
+		for _, value := range packed {
 			count += int(^value >> 7) // A varint has exactly one byte without the high bit.
 		}
 	}
-	if d.growSlice(field, slice, count) {
-		for range count {
-			slice.length++
-			d.readValueV1(field.element, slice.getElement(slice.length-1, field.element))
-		}
+	if !d.growSlice(field, slice, count) {
+		return nil
 	}
-	if len(d.data) > 0 {
+	for range count {
+		slice.length++
+		packed = d.readValueV1(packed, field.element, slice.getElement(slice.length-1, field.element))
+	}
+	if len(packed) > 0 {
 		d.failf("last element of field %s is truncated", field.name)
 	}
-	d.leaveValueV1(remaining)
+	return d.leaveValueV1(remaining)
 }
 
 // readElementV1 appends one element. It sizes the slice for all consecutive elements at once.
-func (d *decoder) readElementV1(field *valuePlan, slice *sliceHeader, tag uint64) {
-	if slice.length == slice.capacity {
-		lookahead, count := decoder{data: d.data}, 1
-		for lookahead.skipValueV1(protowire.BytesType); len(lookahead.data) > 0 &&
-			lookahead.readVarint() == tag; count++ {
-			lookahead.skipValueV1(protowire.BytesType)
-		}
-		if !d.growSlice(field, slice, count) {
-			return
-		}
+func (d *decoder) readElementV1(data []byte, field *valuePlan, slice *sliceHeader, tag uint64) []byte {
+	if slice.length == slice.capacity && !d.growSlice(field, slice, countElementsV1(data, tag)) {
+		return nil
 	}
 	slice.length++
-	d.readValueV1(field.element, slice.getElement(slice.length-1, field.element))
+	return d.readValueV1(data, field.element, slice.getElement(slice.length-1, field.element))
+}
+
+// countElementsV1 counts the value at the start of data, and those with tag that directly follow it.
+func countElementsV1(data []byte, tag uint64) (count int) {
+	var lookahead decoder
+	for nextTag := tag; nextTag == tag; nextTag, data = lookahead.readVarint(data) {
+		count++
+		if _, data = lookahead.readPrefixedBytes(data); len(data) == 0 {
+			break
+		}
+	}
+	return count
 }

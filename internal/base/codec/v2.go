@@ -1,7 +1,6 @@
 package codec
 
 import (
-	"encoding/binary"
 	"unsafe"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -48,10 +47,26 @@ func appendStructV2(buffer []byte, plan *structPlan, base unsafe.Pointer) []byte
 		if probe.isZero(base) {
 			continue
 		}
+		tag := (probe.fieldIndex + 1) << typeBits
+		switch probe.shape {
+		case shapeUnsigned64:
+			buffer = appendVarint(append(buffer, tag|byte(typeVarint)), probe.loadBits(base))
+			continue
+		case shapeSigned64:
+			buffer = appendVarint(append(buffer, tag|byte(typeVarint)),
+				protowire.EncodeZigZag(int64(probe.loadBits(base))))
+			continue
+		case shapeBytes:
+			if value := probe.loadBytes(base); value != "" {
+				buffer = appendString(append(buffer, tag|byte(typeBytes)), value)
+			}
+			continue
+		}
 		field := &plan.fields[probe.fieldIndex]
-		address, tag := unsafe.Add(base, field.offset), (probe.fieldIndex+1)<<typeBits|byte(field.typeV2)
+		address := unsafe.Add(base, field.offset)
+		tag |= byte(field.typeV2)
 		switch field.kind {
-		case kindString, kindBytes:
+		case kindString:
 			if value := getBytes(address); value != "" {
 				buffer = appendString(append(buffer, tag), value)
 			}
@@ -80,13 +95,13 @@ func appendStructV2(buffer []byte, plan *structPlan, base unsafe.Pointer) []byte
 
 func appendScalarV2(buffer []byte, plan *valuePlan, bits uint64) []byte {
 	if plan.kind == kindSigned {
-		return binary.AppendVarint(buffer, int64(bits))
+		bits = protowire.EncodeZigZag(int64(bits))
 	}
-	return binary.AppendUvarint(buffer, bits)
+	return appendVarint(buffer, bits)
 }
 
 func appendSliceV2(buffer []byte, element *valuePlan, slice *sliceHeader) []byte {
-	buffer = binary.AppendUvarint(buffer, uint64(slice.length)<<typeBits|uint64(element.typeV2))
+	buffer = appendVarint(buffer, uint64(slice.length)<<typeBits|uint64(element.typeV2))
 	for i := range slice.length {
 		switch address := slice.getElement(i, element); element.typeV2 {
 		case typeBytes:
@@ -100,113 +115,130 @@ func appendSliceV2(buffer []byte, element *valuePlan, slice *sliceHeader) []byte
 	return buffer
 }
 
-// readMessageV2 consumes all of d.data.
-func (d *decoder) readMessageV2(plan *structPlan, base unsafe.Pointer) {
-	if isBitmapMessage(d.data) {
-		d.readBitmapStruct(plan, base)
-	} else if marker := d.readByte(); marker == v2Marker {
-		d.readStructV2(plan, base)
-	} else {
-		d.failf("the message starts with %#x, expected %#x", marker, v2Marker)
-	}
-	if len(d.data) > 0 {
-		d.failf("%d bytes follow the message", len(d.data))
-	}
-}
-
-// readByte returns endOfStruct after a failure.
-func (d *decoder) readByte() byte {
-	if len(d.data) == 0 {
+// readMessageV2 consumes all of data.
+func (d *decoder) readMessageV2(data []byte, plan *structPlan, base unsafe.Pointer) {
+	switch {
+	case len(data) == 0:
 		d.failf("the message is truncated")
-		return endOfStruct
+	case isBitmapMessage(data):
+		data = d.readBitmapStruct(data, plan, base)
+	case data[0] == v2Marker:
+		data = d.readStructV2(data[1:], plan, base)
+	default:
+		d.failf("the message starts with %#x, expected %#x", data[0], v2Marker)
 	}
-	value := d.data[0]
-	d.data = d.data[1:]
-	return value
+	if len(data) > 0 {
+		d.failf("%d bytes follow the message", len(data))
+	}
 }
 
-func (d *decoder) readStructV2(plan *structPlan, base unsafe.Pointer) {
+func (d *decoder) readStructV2(data []byte, plan *structPlan, base unsafe.Pointer) []byte {
 	if !d.enterStruct() {
-		return
+		return nil
 	}
-	var previous uint64
-	for tag := d.readByte(); tag != endOfStruct; tag = d.readByte() {
+	for previous := uint64(0); len(data) > 0; {
+		tag := data[0]
+		data = data[1:]
+		if tag == endOfStruct {
+			d.depth--
+			return data
+		}
 		number, valueType := uint64(tag>>typeBits), typeV2(tag&typeMask)
 		if number <= previous {
-			d.failf("field number %d follows %d", number, previous)
-		} else if !plan.hasField(number) {
-			d.skipValueV2(valueType)
-		} else if field := &plan.fields[number-1]; d.checkTypeV2(field, valueType) {
-			d.readValueV2(field, unsafe.Add(base, field.offset))
+			return d.failf("field number %d follows %d", number, previous)
 		}
 		previous = number
+		if !plan.hasField(number) {
+			data = d.skipValueV2(data, valueType)
+			continue
+		}
+		summary := &plan.summaries[number-1]
+		switch address := unsafe.Add(base, summary.offset); {
+		case valueType != summary.typeV2:
+			return d.failTypeV2(&plan.fields[number-1], valueType)
+		case summary.shape == shapeUnsigned64:
+			*(*uint64)(address), data = d.readVarint(data)
+		case summary.shape == shapeSigned64:
+			var bits uint64
+			bits, data = d.readVarint(data)
+			*(*int64)(address) = protowire.DecodeZigZag(bits)
+		case summary.shape == shapeBytes:
+			data = d.readString(data, kindBytes, address)
+		default:
+			data = d.readValueV2(data, &plan.fields[number-1], address)
+		}
 	}
-	d.depth--
+	return d.failf("the message is truncated")
 }
 
-func (d *decoder) checkTypeV2(plan *valuePlan, actual typeV2) bool {
-	if actual != plan.typeV2 {
-		d.failf("field %s has wire type %d, expected %d", plan.name, actual, plan.typeV2)
-	}
-	return actual == plan.typeV2
+func (d *decoder) failTypeV2(plan *valuePlan, actual typeV2) []byte {
+	return d.failf("field %s has wire type %d, expected %d", plan.name, actual, plan.typeV2)
 }
 
-func (d *decoder) readValueV2(plan *valuePlan, address unsafe.Pointer) {
+func (d *decoder) readValueV2(data []byte, plan *valuePlan, address unsafe.Pointer) []byte {
 	switch plan.kind {
 	case kindString, kindBytes:
-		d.readString(plan, address)
+		return d.readString(data, plan.kind, address)
 	case kindStruct, kindPointer:
 		if target := d.allocateStruct(plan, address); target != nil {
-			d.readStructV2(plan.target, target)
+			return d.readStructV2(data, plan.target, target)
 		}
+		return nil
 	case kindSlice:
-		d.readSliceV2(plan, (*sliceHeader)(address))
-	case kindSigned:
-		d.storeScalar(plan, address, uint64(protowire.DecodeZigZag(d.readVarint())))
-	default:
-		d.storeScalar(plan, address, d.readVarint())
+		return d.readSliceV2(data, plan, (*sliceHeader)(address))
 	}
+	bits, data := d.readVarint(data)
+	if plan.kind == kindSigned {
+		bits = uint64(protowire.DecodeZigZag(bits))
+	}
+	return d.storeScalar(data, plan, address, bits)
 }
 
 // readListHeader returns a count of 0 after a failure.
-func (d *decoder) readListHeader() (count int, elementType typeV2) {
-	header := d.readVarint()
+func (d *decoder) readListHeader(data []byte) (count int, elementType typeV2, remaining []byte) {
+	header, data := d.readVarint(data)
 	switch elementType = typeV2(header & typeMask); {
-	case header>>typeBits > uint64(len(d.data)): // Every element takes at least one byte.
-		d.failf("a list has %d elements in %d remaining bytes", header>>typeBits, len(d.data))
+	case header>>typeBits > uint64(len(data)): // Every element takes at least one byte.
+		data = d.failf("a list has %d elements in %d remaining bytes", header>>typeBits, len(data))
 	case elementType == typeList:
-		d.failf("a list holds lists")
+		data = d.failf("a list holds lists")
 	default:
 		count = int(header >> typeBits)
 	}
-	return count, elementType
+	return count, elementType, data
 }
 
-func (d *decoder) readSliceV2(field *valuePlan, slice *sliceHeader) {
-	count, elementType := d.readListHeader()
-	if !d.checkTypeV2(field.element, elementType) || !d.growSlice(field, slice, count) {
-		return
+func (d *decoder) readSliceV2(data []byte, field *valuePlan, slice *sliceHeader) []byte {
+	count, elementType, data := d.readListHeader(data)
+	if elementType != field.element.typeV2 {
+		return d.failTypeV2(field.element, elementType)
+	}
+	if !d.growSlice(field, slice, count) {
+		return nil
 	}
 	slice.length = count
 	for i := 0; i < count && d.err == nil; i++ {
-		d.readValueV2(field.element, slice.getElement(i, field.element))
+		data = d.readValueV2(data, field.element, slice.getElement(i, field.element))
 	}
+	return data
 }
 
 // emptyPlan makes readStructV2 skip every field.
 var emptyPlan structPlan
 
-func (d *decoder) skipValueV2(valueType typeV2) {
+func (d *decoder) skipValueV2(data []byte, valueType typeV2) []byte {
 	switch valueType {
 	case typeVarint:
-		d.readVarint()
+		_, data = d.readVarint(data)
 	case typeBytes:
-		d.readBytes(d.readVarint())
+		_, data = d.readPrefixedBytes(data)
 	case typeStruct:
-		d.readStructV2(&emptyPlan, nil)
+		data = d.readStructV2(data, &emptyPlan, nil)
 	case typeList:
-		for count, elementType := d.readListHeader(); count > 0 && d.err == nil; count-- {
-			d.skipValueV2(elementType)
+		count, elementType, elements := d.readListHeader(data)
+		for data = elements; count > 0 && d.err == nil; count-- {
+			data = d.skipValueV2(data, elementType)
 		}
 	}
+	return data
 }
