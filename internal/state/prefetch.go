@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"iter"
 
 	"github.com/zorvanne/cutover/internal/replication"
@@ -8,61 +9,118 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// VisitCommands yields the index of each of commands, once its key is in the cache.
+// prefetchSet lists what the next requests or changes will read. It ignores what exceeds its capacity.
+type prefetchSet struct {
+	keyCount, writerCount int
+	keys                  [mvcc.PrefetchLength][]byte
+	writers               [mvcc.PrefetchLength]kv.WriterID
+}
+
+func (s *prefetchSet) isFull() bool {
+	return s.keyCount == len(s.keys) || s.writerCount == len(s.writers)
+}
+
+func (s *prefetchSet) addKey(key []byte) {
+	if s.keyCount < len(s.keys) && (s.keyCount == 0 || !bytes.Equal(key, s.keys[s.keyCount-1])) {
+		s.keys[s.keyCount] = key
+		s.keyCount++
+	}
+}
+
+func (s *prefetchSet) addWriter(writer kv.WriterID) {
+	if writer != 0 {
+		s.writers[s.writerCount] = writer
+		s.writerCount++
+	}
+}
+
+// addOp assumes that the compares of a transaction hold, and leaves out nested transactions.
+func (s *prefetchSet) addOp(op *kv.Op) {
+	switch {
+	case op.Put != nil:
+		s.addKey(op.Put.Key)
+	case op.Range != nil:
+		s.addKey(op.Range.Keys.Key)
+	case op.Delete != nil:
+		s.addKey(op.Delete.Keys.Key)
+	case op.Txn != nil:
+		if len(op.Txn.If) > 0 {
+			s.addKey(op.Txn.If[0].Keys.Key)
+		}
+		for index := range min(len(op.Txn.Then), len(s.keys)) {
+			if nested := &op.Txn.Then[index]; nested.Txn == nil {
+				s.addOp(nested)
+			}
+		}
+	}
+}
+
+func (s *prefetchSet) addRequest(request *kv.Request) {
+	if request != nil {
+		s.addOp(&request.Op)
+		s.addWriter(request.ID.Writer)
+	}
+}
+
+func (s *prefetchSet) addChange(change *replication.Change) {
+	for index := range min(len(change.Events), len(s.keys)) {
+		s.addKey(change.Events[index].KV.Key)
+	}
+	if change.Reply != nil {
+		s.addWriter(change.Reply.ID.Writer)
+	}
+}
+
+// VisitCommands yields the index of each of commands, once what it reads is in the cache.
 func (m *Machine) VisitCommands(commands []Command) iter.Seq[int] {
-	return visitPrefetched(m.keys, commands, func(command *Command) []byte { return getFirstKey(command.Request) })
+	return func(yield func(int) bool) {
+		var set prefetchSet
+		set.visitItems(len(commands), func(index int) { set.addRequest(commands[index].Request) },
+			func() { m.prefetchWrites(&set) }, yield)
+	}
 }
 
-// VisitRequests yields the index of each of requests, once its key is in the cache.
+// VisitRequests yields the index of each of requests, once what it reads is in the cache.
 func (v *View) VisitRequests(requests []*kv.Request) iter.Seq[int] {
-	return visitRequests(v.Keys, requests)
+	return func(yield func(int) bool) {
+		var set prefetchSet
+		set.visitItems(len(requests), func(index int) { set.addRequest(requests[index]) },
+			func() { v.Keys.Prefetch(set.keys[:set.keyCount]) }, yield)
+	}
 }
 
-func visitRequests(store *mvcc.Store, requests []*kv.Request) iter.Seq[int] {
-	return visitPrefetched(store, requests, func(request **kv.Request) []byte { return getFirstKey(*request) })
+func (m *Machine) visitWrites(requests []*kv.Request) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		var set prefetchSet
+		set.visitItems(len(requests), func(index int) { set.addRequest(requests[index]) },
+			func() { m.prefetchWrites(&set) }, yield)
+	}
 }
 
 func (m *Machine) visitChanges(changes []replication.Change) iter.Seq[int] {
-	return visitPrefetched(m.keys, changes, func(change *replication.Change) []byte {
-		if len(change.Events) == 0 {
-			return nil
-		}
-		return change.Events[0].KV.Key
-	})
-}
-
-// visitPrefetched yields each index of items. getKey returns nil for an item without a key.
-func visitPrefetched[T any](store *mvcc.Store, items []T, getKey func(*T) []byte) iter.Seq[int] {
 	return func(yield func(int) bool) {
-		var storage [mvcc.PrefetchLength][]byte
-		for index, end := 0, 0; index < len(items); index++ {
-			if index == end {
-				keys := storage[:0]
-				for ; end < len(items) && len(keys) < len(storage); end++ {
-					if key := getKey(&items[end]); key != nil {
-						keys = append(keys, key)
-					}
-				}
-				store.Prefetch(keys)
-			}
-			if !yield(index) {
-				return
-			}
-		}
+		var set prefetchSet
+		set.visitItems(len(changes), func(index int) { set.addChange(&changes[index]) },
+			func() { m.prefetchWrites(&set) }, yield)
 	}
 }
 
-func getFirstKey(request *kv.Request) []byte {
-	switch {
-	case request == nil:
-	case request.Op.Put != nil:
-		return request.Op.Put.Key
-	case request.Op.Range != nil:
-		return request.Op.Range.Keys.Key
-	case request.Op.Delete != nil:
-		return request.Op.Delete.Keys.Key
-	case request.Op.Txn != nil && len(request.Op.Txn.If) > 0:
-		return request.Op.Txn.If[0].Keys.Key
+func (m *Machine) prefetchWrites(set *prefetchSet) {
+	m.replies.Prefetch(set.writers[:set.writerCount])
+	m.keys.PrefetchWrites(set.keys[:set.keyCount])
+}
+
+// visitItems yields each index below itemCount, after addItem has added that item to s and prefetch has run.
+func (s *prefetchSet) visitItems(itemCount int, addItem func(index int), prefetch func(), yield func(int) bool) {
+	for index, end := 0, 0; index < itemCount; index++ {
+		if index == end {
+			for s.keyCount, s.writerCount = 0, 0; end < itemCount && !s.isFull(); end++ {
+				addItem(end)
+			}
+			prefetch()
+		}
+		if !yield(index) {
+			return
+		}
 	}
-	return nil
 }

@@ -163,6 +163,7 @@ func (m *Machine) renewLeases(request *kv.RenewRequest) *kv.Response {
 		Revision: m.position.Revision, Leases: make([]kv.Lease, len(request.IDs)),
 		LeaseClock: time.Duration(m.leases.GetClock()),
 	}
+	m.leases.Prefetch(request.IDs)
 	renewed := request.IDs
 	if len(request.Owners) > 0 {
 		renewed = slices.Clone(renewed)

@@ -12,7 +12,7 @@ func (m *Machine) applyWrites(command *Command) (*replication.WriteResults, *kv.
 		return nil, err
 	}
 	single, results := *command, make([]replication.WriteResult, len(command.Writes))
-	for index := range visitRequests(m.keys, command.Writes) {
+	for index := range m.visitWrites(command.Writes) {
 		single.Request = command.Writes[index]
 		results[index].Response, results[index].Error = m.applyRequest(&single)
 	}

@@ -70,6 +70,9 @@ func NewTable(horizon replication.Position) *Table {
 // GetHorizon returns the last position at which an evicted writer wrote.
 func (t *Table) GetHorizon() replication.Position { return t.horizon }
 
+// Prefetch brings the records of writers into the cache.
+func (t *Table) Prefetch(writers []kv.WriterID) { t.writers.Prefetch(writers) }
+
 // Lookup returns the recorded reply to request, or nil if request is certainly
 // new, or an error if it must not be executed.
 func (t *Table) Lookup(request *kv.Request) (*replication.Reply, *kv.Error) {

@@ -71,12 +71,11 @@ func (t *Table) findFirstExpired(g *group, cutoff replication.LeaseTime) (kv.Lea
 		if !found || first.deadline > cutoff {
 			return 0, false
 		}
-		lease, _ := t.byID.Get(first.id)
+		lease := t.byID.GetWritable(first.id)
 		if lease.Deadline == first.deadline {
 			return first.id, true
 		}
 		lease.indexedDeadline = lease.Deadline
-		t.byID.Set(lease.ID, lease)
 		g.byDeadline.PopMin()
 		g.byDeadline.Set(deadlineEntry{lease.Deadline, lease.ID})
 	}

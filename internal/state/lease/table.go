@@ -100,6 +100,9 @@ func (t *Table) Get(id kv.LeaseID) (replication.Lease, bool) {
 	return stored.Lease, found
 }
 
+// Prefetch brings the leases with ids into the cache.
+func (t *Table) Prefetch(ids []kv.LeaseID) { t.byID.Prefetch(ids) }
+
 // Contains reports whether a lease with id exists.
 func (t *Table) Contains(id kv.LeaseID) bool {
 	_, found := t.byID.Get(id)
@@ -121,16 +124,15 @@ func (t *Table) GetDeadlineAfter(duration time.Duration) replication.LeaseTime {
 // RestartTTLs gives every lease its whole TTL again.
 func (t *Table) RestartTTLs() {
 	for lease := range t.byID.Capture() {
-		t.extendDeadline(lease, t.NewLease(lease.ID, lease.TTLSeconds).Deadline)
+		t.extendDeadline(t.byID.GetWritable(lease.ID), t.NewLease(lease.ID, lease.TTLSeconds).Deadline)
 	}
 }
 
-// extendDeadline stores lease with deadline, unless its own is later.
-func (t *Table) extendDeadline(lease record, deadline replication.LeaseTime) {
+// extendDeadline gives lease deadline, unless its own is later.
+func (t *Table) extendDeadline(lease *record, deadline replication.LeaseTime) {
 	t.digest -= hashLease(lease.Lease)
 	lease.Deadline = max(lease.Deadline, deadline)
 	t.digest += hashLease(lease.Lease)
-	t.byID.Set(lease.ID, lease)
 }
 
 // Put adds or replaces a lease.
@@ -162,9 +164,12 @@ func (t *Table) GetLongestTTL() time.Duration {
 // Renew restarts the TTL of a lease, if it exists. It never shortens the lease. It ignores a renewal
 // that its writer issued no later than the lease's LastRenewal, whose TTL already covers it.
 func (t *Table) Renew(renewal kv.LeaseRenewal) {
-	lease, found := t.byID.Get(renewal.Lease)
+	lease := t.byID.GetWritable(renewal.Lease)
+	if lease == nil {
+		return
+	}
 	last := lease.LastRenewal
-	if !found || renewal.ID.Writer != 0 && renewal.ID.Writer == last.Writer && renewal.ID.Sequence <= last.Sequence {
+	if renewal.ID.Writer != 0 && renewal.ID.Writer == last.Writer && renewal.ID.Sequence <= last.Sequence {
 		return
 	}
 	ttl, remaining := time.Duration(lease.TTLSeconds)*time.Second, time.Duration(lease.Deadline-t.clock)

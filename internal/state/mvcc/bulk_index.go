@@ -3,7 +3,6 @@ package mvcc
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"runtime"
 	"slices"
 	"sort"
@@ -113,7 +112,7 @@ func (b *bucket) buildLeaves(previous []*record) {
 			if !r.isLive() {
 				continue
 			}
-			b.digest += r.getHash()
+			b.digest += r.hash
 			b.keyCount++
 			b.sizeSum += int64(r.getSize())
 			if r.lease != 0 {
@@ -149,11 +148,7 @@ func sortByKey(records []*record) {
 	prefix := records[0].getKey()
 	for _, r := range records {
 		if key := r.getKey(); !bytes.HasPrefix(key, prefix) {
-			length := 0
-			for length < len(key) && key[length] == prefix[length] {
-				length++
-			}
-			prefix = prefix[:length]
+			prefix = prefix[:countCommonBytes(key, prefix)]
 		}
 	}
 	type sortKey struct {
@@ -162,9 +157,7 @@ func sortByKey(records []*record) {
 	}
 	keys := make([]sortKey, len(records))
 	for index, r := range records {
-		var padded [8]byte
-		copy(padded[:], r.getKey()[len(prefix):])
-		keys[index] = sortKey{binary.BigEndian.Uint64(padded[:]), index}
+		keys[index] = sortKey{abbreviateKey(r.getKey()[len(prefix):]), index}
 	}
 	unsorted := slices.Clone(records)
 	slices.SortFunc(keys, func(a, b sortKey) int {

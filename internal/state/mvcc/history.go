@@ -62,7 +62,7 @@ func (c Change) GetEventSize(withPrevious bool) int {
 	if withPrevious && c.previous != nil {
 		recordCount++
 	}
-	return c.GetSize(withPrevious) + recordCount*(kv.KeyValueOverheadBytes-headerSize)
+	return c.GetSize(withPrevious) + recordCount*(kv.KeyValueOverheadBytes-countedHeaderSize)
 }
 
 // GetEvent returns the event. As in etcd, a put that creates its key has no Previous.

@@ -2,7 +2,9 @@ package mvcc
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
+	"math/bits"
 	"runtime"
 	"sort"
 	"sync/atomic"
@@ -17,8 +19,10 @@ const (
 	// A node holds one more until it is split, and then fills five cache lines.
 	maxFanOut     = 31
 	cacheLineSize = 64
-	// maxPrefetchBytes bounds the separators that a search loads in advance.
+	// maxPrefetchBytes bounds the separators or the value that are loaded in advance.
 	maxPrefetchBytes = 16 * cacheLineSize
+	// maxPrefixBytes fill a cache line, with their length and the allocator's header.
+	maxPrefixBytes = cacheLineSize - 1 - wordSize
 )
 
 // node is a B+tree node. Its set of keys is immutable: the writer replaces a
@@ -45,9 +49,14 @@ type node struct {
 // branches is the content of an inner node. Separator i, the lower bound
 // of children[i+1], is separators[offsets[i]:offsets[i+1]].
 type branches struct {
-	children   [maxFanOut + 1]atomic.Pointer[node]
-	separators []byte
-	offsets    [maxFanOut + 1]uint32
+	// Every separator starts with prefix[:prefixLength], and its abbreviation is the next eight bytes. A search reads
+	// a separator only if the key has the same abbreviation. The unused abbreviations are math.MaxUint64.
+	prefixLength  uint8
+	prefix        [maxPrefixBytes]byte
+	abbreviations [maxFanOut + 1]uint64
+	children      [maxFanOut + 1]atomic.Pointer[node]
+	separators    []byte
+	offsets       [maxFanOut + 1]uint32
 }
 
 func computeFingerprint(key []byte) byte { return byte(xxh3.Hash(key)) }
@@ -79,7 +88,36 @@ func newInner(children []*node, separators [][]byte) *node {
 	for i, separator := range separators {
 		b.offsets[i+1] = b.offsets[i] + uint32(len(separator))
 	}
+	if len(separators) > 0 {
+		first := separators[0]
+		b.prefixLength = uint8(copy(b.prefix[:], first[:countCommonBytes(first, separators[len(separators)-1])]))
+	}
+	for i := range b.abbreviations {
+		if b.abbreviations[i] = math.MaxUint64; i < len(separators) {
+			b.abbreviations[i] = abbreviateKey(separators[i][b.prefixLength:])
+		}
+	}
 	return inner
+}
+
+// countCommonBytes returns the length of the common prefix of a and b.
+func countCommonBytes(a, b []byte) (count int) {
+	for count < len(a) && count < len(b) && a[count] == b[count] {
+		count++
+	}
+	return count
+}
+
+// abbreviateKey returns the first eight bytes of key, padded with zeros. A lower result implies a lower key.
+func abbreviateKey(key []byte) uint64 {
+	if len(key) >= 8 {
+		return binary.BigEndian.Uint64(key)
+	}
+	var abbreviation uint64
+	for index, value := range key {
+		abbreviation |= uint64(value) << (56 - 8*index)
+	}
+	return abbreviation
 }
 
 // unpackInner returns the arguments of newInner that rebuild n.
@@ -112,12 +150,19 @@ func (n *node) prefetch() {
 		return
 	}
 	b := n.branches
+	sum := uint64(b.prefixLength)
 	for i := 0; i < len(b.children); i += wordsPerLine {
 		b.children[i].Load()
+		sum += b.abbreviations[i]
 	}
-	sum := byte(b.offsets[len(b.offsets)/2] + b.offsets[len(b.offsets)-1])
-	for i := 0; i < min(len(b.separators), maxPrefetchBytes); i += cacheLineSize {
-		sum += b.separators[i]
+	runtime.KeepAlive(sum)
+}
+
+// prefetchBytes loads one byte of each cache line of the first maxPrefetchBytes of data.
+func prefetchBytes(data []byte) {
+	var sum byte
+	for offset := 0; offset < min(len(data), maxPrefetchBytes); offset += cacheLineSize {
+		sum += data[offset]
 	}
 	runtime.KeepAlive(sum)
 }
@@ -151,8 +196,30 @@ func (n *node) findChild(key []byte) int {
 	return n.searchSeparators(key)
 }
 
+// searchSeparators returns the number of separators at or before key.
 func (n *node) searchSeparators(key []byte) int {
-	return sort.Search(n.width-1, func(i int) bool { return bytes.Compare(n.branches.getSeparator(i), key) > 0 })
+	b := n.branches
+	if prefix := b.prefix[:b.prefixLength]; !bytes.HasPrefix(key, prefix) {
+		if bytes.Compare(key, prefix) < 0 {
+			return 0
+		}
+		return n.width - 1
+	}
+	abbreviation, start := abbreviateKey(key[b.prefixLength:]), 0
+	for step := len(b.abbreviations) / 2; step > 0; step /= 2 {
+		// A branch here would be mispredicted half of the time.
+		_, isLess := bits.Sub64(b.abbreviations[start+step-1], abbreviation, 0)
+		start += step * int(isLess)
+	}
+	end := start
+	for end < n.width-1 && b.abbreviations[end] == abbreviation {
+		end++
+	}
+	if end == start {
+		return start
+	}
+	prefetchBytes(b.separators[b.offsets[start]:b.offsets[end]])
+	return start + sort.Search(end-start, func(i int) bool { return bytes.Compare(b.getSeparator(start+i), key) > 0 })
 }
 
 // findRecord returns the record of key and its index, or nil.

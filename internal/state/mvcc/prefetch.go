@@ -5,17 +5,42 @@ import (
 	"runtime"
 )
 
-// PrefetchLength is the most keys that Prefetch takes.
+// PrefetchLength is the most keys that Prefetch and PrefetchWrites take.
 const PrefetchLength = 32
 
-// Prefetch brings into the cache what writes to keys will read. It has no other effect.
+// Prefetch brings into the cache what reads of keys will read. It has no other effect.
 // One search misses the cache at each level in turn; the misses of several on one level overlap.
 // See journal/apply-prefetch.md.
 func (s *Store) Prefetch(keys [][]byte) {
-	if len(keys) < 2 {
-		return
-	}
 	defer s.beginRead().endRead()
+	var storage [PrefetchLength]*record
+	for _, r := range s.prefetchRecords(keys, storage[:0]) {
+		prefetchBytes(r.getBytes(0, r.keyLength+r.valueLength))
+	}
+}
+
+// PrefetchWrites is Prefetch for writes, which read the log entry of the replaced version, and not its value.
+func (s *Store) PrefetchWrites(keys [][]byte) {
+	defer s.beginRead().endRead()
+	var storage [PrefetchLength]*record
+	records := s.prefetchRecords(keys, storage[:0])
+	// The table has the entry of each record that was found before it was loaded.
+	table := s.log.table.Load()
+	var sum uint32
+	for _, r := range records {
+		prefetchBytes(r.getKey())
+		if entry := table.getEntry(r.position); entry != nil {
+			sum += entry.ordinal
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// prefetchRecords appends to records those that probably are the latest of keys, and loads their headers.
+func (s *Store) prefetchRecords(keys [][]byte, records []*record) []*record {
+	if len(keys) < 2 {
+		return nil
+	}
 	var storage [PrefetchLength]*node
 	level, root := storage[:len(keys)], s.index.root.Load()
 	for index := range level {
@@ -28,47 +53,27 @@ func (s *Store) Prefetch(keys [][]byte) {
 		}
 		prefetchLevel(level)
 	}
-	var records [PrefetchLength]*record
 	for index, leaf := range level {
 		if slot := bytes.IndexByte(leaf.fingerprints[:leaf.width], computeFingerprint(keys[index])); slot >= 0 {
-			records[index] = leaf.records[slot].Load()
+			records = append(records, leaf.records[slot].Load())
 		}
 	}
-	prefetchRecords(records[:len(keys)])
+	var sum uint32
+	for _, r := range records {
+		sum += r.keyLength + uint32(r.modRevision)
+	}
+	runtime.KeepAlive(sum)
+	return records
 }
 
-// prefetchLevel makes one pass for each pointer on the way to the separators.
+// prefetchLevel makes one pass for each pointer on the way to a node's contents.
 func prefetchLevel(level []*node) {
 	var sum int
 	for _, n := range level {
 		sum += n.width
 	}
 	for _, n := range level {
-		if !n.isLeaf() {
-			sum += len(n.branches.separators)
-		}
-	}
-	for _, n := range level {
 		n.prefetch()
-	}
-	runtime.KeepAlive(sum)
-}
-
-// prefetchRecords includes the values, which a write hashes as it replaces them.
-func prefetchRecords(records []*record) {
-	var sum byte
-	for _, r := range records {
-		if r != nil {
-			sum += byte(r.keyLength)
-		}
-	}
-	for _, r := range records {
-		if r != nil {
-			data := r.getBytes(0, min(r.keyLength+r.valueLength, maxPrefetchBytes))
-			for offset := 0; offset < len(data); offset += cacheLineSize {
-				sum += data[offset]
-			}
-		}
 	}
 	runtime.KeepAlive(sum)
 }

@@ -21,15 +21,23 @@ type record struct {
 	position    logPosition
 	keyLength   uint32
 	valueLength uint32
+	// hash is HashKeyValue, which spares the write that replaces the record a read of its value.
+	hash uint64
 }
 
 const (
-	headerSize       = int(unsafe.Sizeof(record{}))
-	tombstoneVersion = -1
+	headerSize = int(unsafe.Sizeof(record{}))
+	// countedHeaderSize is what a record counts as, beside its key and value. Replicas must agree on it.
+	countedHeaderSize = 48
+	tombstoneVersion  = -1
 )
 
 // newRecord copies source into memory that the collector does not scan.
 func (a *allocator) newRecord(source *kv.KeyValue, position logPosition) *record {
+	return a.newHashedRecord(source, position, HashKeyValue(source))
+}
+
+func (a *allocator) newHashedRecord(source *kv.KeyValue, position logPosition, hash uint64) *record {
 	r := a.allocate(headerSize+len(source.Key)+len(source.Value), position)
 	*r = record{
 		modRevision:    source.ModRevision,
@@ -39,6 +47,7 @@ func (a *allocator) newRecord(source *kv.KeyValue, position logPosition) *record
 		position:       position,
 		keyLength:      uint32(len(source.Key)),
 		valueLength:    uint32(len(source.Value)),
+		hash:           hash,
 	}
 	copy(r.getKey(), source.Key)
 	copy(r.getValue(), source.Value)
@@ -47,7 +56,7 @@ func (a *allocator) newRecord(source *kv.KeyValue, position logPosition) *record
 
 func (a *allocator) cloneRecord(r *record) *record {
 	keyValue := r.getKeyValue()
-	return a.newRecord(&keyValue, r.position)
+	return a.newHashedRecord(&keyValue, r.position, r.hash)
 }
 
 func (r *record) getBytes(offset, length uint32) []byte {
@@ -59,7 +68,12 @@ func (r *record) getBytes(offset, length uint32) []byte {
 
 func (r *record) getKey() []byte   { return r.getBytes(0, r.keyLength) }
 func (r *record) getValue() []byte { return r.getBytes(r.keyLength, r.valueLength) }
-func (r *record) getSize() int     { return headerSize + int(r.keyLength) + int(r.valueLength) }
+func (r *record) getSize() int     { return countedHeaderSize + int(r.keyLength) + int(r.valueLength) }
+
+// getWordCount returns what r occupies in its slab.
+func (r *record) getWordCount() int {
+	return countWords(headerSize + int(r.keyLength) + int(r.valueLength))
+}
 
 // isLive reports whether r is a put, as opposed to a delete or nil.
 func (r *record) isLive() bool { return r != nil && r.version != tombstoneVersion }
@@ -80,11 +94,6 @@ func (r *record) getEvent() kv.Event {
 		return kv.Event{Type: kv.EventPut, KV: r.getKeyValue()}
 	}
 	return kv.Event{Type: kv.EventDelete, KV: kv.KeyValue{Key: r.getKey(), ModRevision: r.modRevision}}
-}
-
-func (r *record) getHash() uint64 {
-	keyValue := r.getKeyValue()
-	return HashKeyValue(&keyValue)
 }
 
 // HashKeyValue hashes every field of keyValue. A store's digest is the sum of

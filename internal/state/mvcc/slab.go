@@ -49,7 +49,7 @@ func (s *slab) visitRetained(visit func(*record)) {
 		if s.deadBits.Bit(offset/headerWords) == 0 {
 			visit(r)
 		}
-		offset += countWords(r.getSize())
+		offset += r.getWordCount()
 	}
 }
 
@@ -129,7 +129,7 @@ func (t *slabTable) markDead(r *record) {
 	address := uintptr(unsafe.Pointer(r))
 	following, _ := slices.BinarySearch(t.addresses, address+1)
 	s := t.slabs[following-1]
-	s.deadWords += countWords(r.getSize())
+	s.deadWords += r.getWordCount()
 	s.deadBits.SetBit(&s.deadBits, int(address-s.getAddress())/headerSize, 1)
 }
 

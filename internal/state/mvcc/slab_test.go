@@ -50,7 +50,7 @@ func checkSlabs(t *testing.T, store *Store) {
 			if !referenced[r] {
 				t.Fatalf("key %q at revision %d is neither dead nor referenced", r.getKey(), r.modRevision)
 			}
-			referencedWords += countWords(r.getSize())
+			referencedWords += r.getWordCount()
 			delete(referenced, r)
 		})
 		requireEqual(t, "referenced words of a slab", referencedWords, owned.usedWords-owned.deadWords)

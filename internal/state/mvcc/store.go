@@ -207,7 +207,7 @@ func listLeaseKeys(leaseKeys *btree.BTreeG[leaseKey], id kv.LeaseID) [][]byte {
 
 // addLive and removeLive account for a put that becomes, or ceases to be, current.
 func (s *Store) addLive(r *record) {
-	s.digest.Add(r.getHash())
+	s.digest.Add(r.hash)
 	s.keyCount.Add(1)
 	s.liveBytes.Add(int64(r.getSize()))
 	if r.lease != 0 {
@@ -218,7 +218,7 @@ func (s *Store) addLive(r *record) {
 func (s *Store) addLeaseKey(r *record) { s.leaseKeys.Set(leaseKey{r.lease, bytes.Clone(r.getKey())}) }
 
 func (s *Store) removeLive(r *record) {
-	s.digest.Add(-r.getHash())
+	s.digest.Add(-r.hash)
 	s.keyCount.Add(-1)
 	s.liveBytes.Add(-int64(r.getSize()))
 	if r.lease != 0 {

@@ -4,10 +4,11 @@ package pagedmap
 
 import (
 	"iter"
+	"runtime"
 	"slices"
 )
 
-const pageLength = 64
+const pageLength, prefetchLength = 64, 32
 
 // page is immutable once its generation is older than the map's.
 type page[V any] struct {
@@ -34,6 +35,32 @@ func (m *Map[K, V]) Get(key K) (value V, found bool) {
 		value = m.pages[slot/pageLength].values[slot%pageLength]
 	}
 	return value, found
+}
+
+// GetWritable returns the value of key, or nil. The caller may modify it until the next Capture or Delete.
+func (m *Map[K, V]) GetWritable(key K) *V {
+	slot, found := m.slots[key]
+	if !found {
+		return nil
+	}
+	return &m.getWritablePage(slot).values[slot%pageLength]
+}
+
+// Prefetch brings the values of keys into the cache. It has no other effect. No load of one pass depends on another,
+// so their cache misses overlap.
+func (m *Map[K, V]) Prefetch(keys []K) {
+	var slots [prefetchLength]uint32
+	for ; len(keys) > 1 && len(m.pages) > 0; keys = keys[min(len(keys), prefetchLength):] {
+		count := min(len(keys), prefetchLength)
+		for index, key := range keys[:count] {
+			slots[index] = m.slots[key]
+		}
+		for _, slot := range slots[:count] {
+			current := m.pages[slot/pageLength]
+			runtime.KeepAlive(current.generation)
+			runtime.KeepAlive(current.values[slot%pageLength])
+		}
+	}
 }
 
 // Set adds or replaces the value of key.
