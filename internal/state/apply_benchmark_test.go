@@ -35,23 +35,23 @@ func BenchmarkApplyPuts(b *testing.B) {
 	for index := range encoded {
 		encoded[index] = state.EncodeCommand(codec.V2, newPut(rand.IntN(keyCount)))
 	}
+	decoder := state.NewEntryDecoder(codec.V2)
 	b.ReportAllocs()
 	b.ResetTimer()
 	for start := 0; start < len(encoded); start += entryLength {
-		applyEntry(b, machine, encoded[start:min(start+entryLength, len(encoded))])
+		applyEntry(b, machine, decoder, encoded[start:min(start+entryLength, len(encoded))])
 	}
 }
 
-func applyEntry(b *testing.B, machine *state.Machine, entry [][]byte) {
-	commands := make([]state.Command, len(entry))
-	for index, encoded := range entry {
-		if err := state.DecodeCommand(codec.V2, encoded, &commands[index]); err != nil {
-			b.Fatal(err)
-		}
+func applyEntry(t testing.TB, machine *state.Machine, decoder *state.EntryDecoder, entry [][]byte) {
+	defer decoder.Reset()
+	commands, err := decoder.DecodeCommands(entry)
+	if err != nil {
+		t.Fatal(err)
 	}
 	for index := range machine.VisitCommands(commands) {
 		if result := machine.Apply(&commands[index]); result.Error != nil {
-			b.Fatal(result.Error)
+			t.Fatal(result.Error)
 		}
 	}
 }

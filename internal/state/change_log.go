@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -13,24 +14,19 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// Both are sums of getChangeSize. See journal/retained-changes.md.
-const (
-	// maxRecentBytes is what a current standby may lack without any change being packed: 0.1 s at 40,000 writes a
-	// second.
-	maxRecentBytes = 4 << 20
-	// segmentBytes take the apply goroutine about 0.1 ms to pack.
-	segmentBytes = 256 << 10
-)
+// The sizes of the two arrays that segments are cut from. The changes of plain puts fill both at about the same time.
+const segmentEntryCount, segmentEncodedBytes = 512, 32 << 10
 
 // changeLog holds the changes from sequence first through last. Elements are never overwritten, so a copy of the struct
-// is a snapshot. The zero value is empty.
+// is a snapshot. The zero value is empty. See journal/retained-changes.md.
 type changeLog struct {
-	// Invariant: first and last are 0 if the log is empty. Otherwise first is in segments[0], or else is recent[0].
+	// Invariant: first and last are 0 if the log is empty. Otherwise first is in the first of segments and open.
 	first, last replication.Sequence
 	segments    []*changeSegment
-	recent      []*replication.Change
-	// byteCount sums getChangeSize over all changes, and recentBytes over recent.
-	byteCount, recentBytes int64
+	// open follows segments, and takes the next change in its spare capacity.
+	open changeSegment
+	// byteCount sums getChangeSize over all changes.
+	byteCount int64
 }
 
 // changeSegment holds consecutive changes in two allocations that the collector does not scan. It lacks their events,
@@ -49,48 +45,58 @@ type segmentEntry struct {
 	encodedEnd, eventCount uint32
 }
 
+// add encodes change, and clears the fields of it that a segment holds otherwise.
 func (l *changeLog) add(change *replication.Change) {
+	// A change of more than this may make append copy the open segment.
+	const minSpareBytes = 1 << 10
+	open := &l.open
+	if len(open.entries) == cap(open.entries) || cap(open.encoded)-len(open.encoded) < minSpareBytes ||
+		len(open.encoded) >= segmentEncodedBytes {
+		if len(open.entries) > 0 {
+			l.segments = append(l.segments, new(*open))
+		}
+		*open = open.getSuccessor()
+		if cap(open.entries) == 0 {
+			open.entries = make([]segmentEntry, 0, segmentEntryCount)
+		}
+		if cap(open.encoded) < minSpareBytes {
+			open.encoded = make([]byte, 0, segmentEncodedBytes)
+		}
+	}
 	l.last = change.Position.Sequence
-	if l.first == 0 {
-		l.first = l.last
+	l.first, open.first = cmp.Or(l.first, l.last), cmp.Or(open.first, l.last)
+	entry := segmentEntry{
+		revision: change.Position.Revision, digest: change.Digest, size: int64(getChangeSize(change)),
+		eventCount: uint32(len(change.Events)),
 	}
-	size := int64(getChangeSize(change))
-	l.recent = append(l.recent, change)
-	l.byteCount, l.recentBytes = l.byteCount+size, l.recentBytes+size
-	for l.recentBytes > maxRecentBytes {
-		l.packOldestRecent()
-	}
+	change.Position, change.Digest, change.Events = replication.Position{}, 0, nil
+	open.encoded = codec.V2.Append(open.encoded, change)
+	entry.encodedEnd = uint32(len(open.encoded))
+	open.entries, l.byteCount = append(open.entries, entry), l.byteCount+entry.size
 }
 
-// packOldestRecent moves about segmentBytes of l.recent to a new segment.
-func (l *changeLog) packOldestRecent() {
-	const putEntryCount, putEncodedBytes = 512, 32 << 10
-	first := l.recent[0].Position.Sequence
-	entries, encoded := make([]segmentEntry, 0, putEntryCount), make([]byte, 0, putEncodedBytes)
-	var bare replication.Change
-	for packedBytes := int64(0); packedBytes < segmentBytes; l.recent = l.recent[1:] {
-		change := l.recent[0]
-		bare = *change
-		bare.Position, bare.Digest, bare.Events = replication.Position{}, 0, nil
-		encoded = codec.V2.Append(encoded, &bare)
-		size := int64(getChangeSize(change))
-		entries = append(entries, segmentEntry{
-			change.Position.Revision, change.Digest, size, uint32(len(encoded)), uint32(len(change.Events)),
-		})
-		packedBytes, l.recentBytes = packedBytes+size, l.recentBytes-size
+// getSuccessor returns an empty segment in the spare capacity of s, unless that would keep a large change in memory.
+func (s *changeSegment) getSuccessor() changeSegment {
+	successor := changeSegment{entries: s.entries[len(s.entries):]}
+	if cap(s.encoded) <= segmentEncodedBytes {
+		successor.encoded = s.encoded[len(s.encoded):]
 	}
-	l.segments = append(l.segments, &changeSegment{first, slices.Clone(entries), slices.Clone(encoded)})
+	return successor
 }
 
 func (l *changeLog) dropThrough(sequence replication.Sequence) {
 	if sequence >= l.last {
-		*l = changeLog{}
+		*l = changeLog{open: l.open.getSuccessor()}
 		return
 	}
-	for ; l.first <= sequence && len(l.segments) > 0; l.first++ {
-		segment := l.segments[0]
+	for ; l.first <= sequence; l.first++ {
+		segment := &l.open
+		if len(l.segments) > 0 {
+			segment = l.segments[0]
+		}
 		index := int(l.first - segment.first)
 		l.byteCount -= segment.entries[index].size
+		// The open segment holds l.last.
 		if index == len(segment.entries)-1 {
 			l.segments = l.segments[1:]
 		}
@@ -98,20 +104,14 @@ func (l *changeLog) dropThrough(sequence replication.Sequence) {
 	if len(l.segments) == 0 {
 		l.segments = nil
 	}
-	for ; l.first <= sequence; l.first++ {
-		size := int64(getChangeSize(l.recent[0]))
-		l.recent, l.byteCount, l.recentBytes = l.recent[1:], l.byteCount-size, l.recentBytes-size
+}
+
+// findSegment returns the segment that holds sequence.
+func (l *changeLog) findSegment(sequence replication.Sequence) *changeSegment {
+	if sequence >= l.open.first {
+		return &l.open
 	}
-}
-
-// getFirstRecent returns the sequence that follows the segments.
-func (l *changeLog) getFirstRecent() replication.Sequence {
-	return l.last + 1 - replication.Sequence(len(l.recent))
-}
-
-// findSegment returns the index of the segment that holds sequence.
-func (l *changeLog) findSegment(sequence replication.Sequence) int {
-	return sort.Search(len(l.segments), func(index int) bool { return l.segments[index].first > sequence }) - 1
+	return l.segments[sort.Search(len(l.segments), func(index int) bool { return l.segments[index].first > sequence })-1]
 }
 
 // holdsChange reports whether the log has a change with position and digest.
@@ -121,13 +121,10 @@ func (l *changeLog) holdsChange(position replication.Position, digest replicatio
 }
 
 func (l *changeLog) findFingerprint(sequence replication.Sequence) (replication.Fingerprint, bool) {
-	switch {
-	case l.first == 0 || sequence < l.first || sequence > l.last:
+	if l.first == 0 || sequence < l.first || sequence > l.last {
 		return replication.Fingerprint{}, false
-	case sequence >= l.getFirstRecent():
-		return l.recent[sequence-l.getFirstRecent()].GetFingerprint(), true
 	}
-	segment := l.segments[l.findSegment(sequence)]
+	segment := l.findSegment(sequence)
 	entry := &segment.entries[sequence-segment.first]
 	return replication.Fingerprint{
 		Position: replication.Position{Sequence: sequence, Revision: entry.revision}, Digest: entry.digest,
@@ -146,8 +143,8 @@ func (s *changeSegment) decodeChange(index int, change *replication.Change) {
 	change.Position, change.Digest = replication.Position{Sequence: sequence, Revision: entry.revision}, entry.digest
 }
 
-// readPage returns about maxBytes of the changes in (after, through]. The first len(eventCounts) of them lack that many
-// events.
+// readPage returns about maxBytes of the changes in (after, through]. Each lacks as many events as
+// eventCounts says.
 func (l *changeLog) readPage(
 	after, through replication.Sequence, maxBytes int,
 ) (page []replication.Change, eventCounts []uint32) {
@@ -158,22 +155,18 @@ func (l *changeLog) readPage(
 	const putBytes = 640
 	next := max(after+1, l.first)
 	page = make([]replication.Change, 0, min(uint64(through-after), uint64(maxBytes/putBytes)))
+	eventCounts = make([]uint32, 0, cap(page))
 	var segment *changeSegment
-	for firstRecent := l.getFirstRecent(); next <= through && maxBytes > 0; next++ {
+	for ; next <= through && maxBytes > 0; next++ {
 		page = append(page, replication.Change{})
 		change := &page[len(page)-1]
-		if next >= firstRecent {
-			*change = *l.recent[next-firstRecent]
-			maxBytes -= getChangeSize(change)
-		} else {
-			if segment == nil || int(next-segment.first) == len(segment.entries) {
-				segment = l.segments[l.findSegment(next)]
-			}
-			index := int(next - segment.first)
-			segment.decodeChange(index, change)
-			eventCounts = append(eventCounts, segment.entries[index].eventCount)
-			maxBytes -= int(segment.entries[index].size)
+		if segment == nil || int(next-segment.first) == len(segment.entries) {
+			segment = l.findSegment(next)
 		}
+		index := int(next - segment.first)
+		segment.decodeChange(index, change)
+		eventCounts = append(eventCounts, segment.entries[index].eventCount)
+		maxBytes -= int(segment.entries[index].size)
 		// Before feature version 3, OmittedBytes lacks the results.
 		if change.OmittedBytes == 0 && change.Reply != nil && change.Reply.Response != nil {
 			maxBytes -= getResultOverhead(&change.Reply.Response.Result)

@@ -20,6 +20,10 @@ func DecodeCommand(format codec.Format, encoded []byte, command *Command) error 
 	if err := format.Unmarshal(encoded, command); err != nil {
 		return err
 	}
-	command.isUnversioned = command.Version == 0
-	return version.CheckSupported("the command", command.getRequiredVersion())
+	return command.finishDecoding()
+}
+
+func (c *Command) finishDecoding() error {
+	c.isUnversioned = c.Version == 0
+	return version.CheckSupported("the command", c.getRequiredVersion())
 }

@@ -1,9 +1,6 @@
 package state
 
 import (
-	"fmt"
-
-	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state/dedup"
@@ -14,9 +11,6 @@ import (
 // A Change holds effects, unless they are much larger than their cause. It then holds the operation or the lease,
 // the standby computes the effects, and the digest checks them. See journal/large-revisions.md.
 
-// noEvents is a limit on event bytes that every event exceeds.
-const noEvents = 1
-
 // version3MaxScanCount is kv.MaxWriteScanCount before feature version 4.
 const version3MaxScanCount = 10_000_000
 
@@ -26,8 +20,11 @@ func (m *Machine) executeOp(
 ) (result kv.OpResult, err error) {
 	op := &command.Request.Op
 	environment := mvcc.Environment{
-		Compaction: m.compaction, HasLease: m.leases.Contains, PutRefusal: spaceErr,
-		MaxReplyBytes: kv.MaxWriteReplyBytes,
+		Compaction: m.compaction, PutRefusal: spaceErr, MaxReplyBytes: kv.MaxWriteReplyBytes,
+		EventBuffer: m.scratch.events[:0],
+	}
+	if op.Put == nil || op.Put.Lease != 0 {
+		environment.HasLease = m.leases.Contains
 	}
 	if command.isUnversioned {
 		// Release v0.1.0 refused no write for its size.
@@ -99,11 +96,11 @@ func (m *Machine) hasOmittedEvents(change *replication.Change) bool {
 // operation fails.
 func (m *Machine) recomputeEffects(change *replication.Change) *replication.Change {
 	if change.Operation == nil {
-		m.keys.DeleteLeaseKeys(change.Revoked, noEvents)
+		m.keys.DeleteLeaseKeys(change.Revoked, mvcc.NoEvents)
 		return change
 	}
 	result, _, err := m.keys.Execute(change.Operation,
-		mvcc.Environment{Compaction: m.compaction, HasLease: m.leases.Contains, MaxEventBytes: noEvents})
+		mvcc.Environment{Compaction: m.compaction, HasLease: m.leases.Contains, MaxEventBytes: mvcc.NoEvents})
 	if err != nil {
 		return nil
 	}
@@ -115,15 +112,22 @@ func (m *Machine) recomputeEffects(change *replication.Change) *replication.Chan
 	return change
 }
 
-// condenseChange returns the form in which the applied change is retained and mirrored.
-func (m *Machine) condenseChange(change *replication.Change) *replication.Change {
+// retainChange adds the applied change to m.retained, which refers to no part of it afterwards.
+func (m *Machine) retainChange(change *replication.Change) {
+	m.scratch.change = *change
+	m.condenseChange(&m.scratch.change)
+	m.retained.add(&m.scratch.change)
+	m.scratch.change = replication.Change{}
+}
+
+// condenseChange gives change the form in which it is retained and mirrored. It modifies nothing that change points to.
+func (m *Machine) condenseChange(change *replication.Change) {
 	if change.Reply != nil && change.Reply.Sequence != 0 {
 		if change.Operation != nil && change.Reply.Response != nil {
-			change = new(*change)
-			change.Operation, change.Reply = cloneOp(change.Operation), new(*change.Reply)
+			change.Reply = new(*change.Reply)
 			change.Reply.Response = nil
 		}
-		return change
+		return
 	}
 	// Only a change that release v0.1.0 made can be too large. It keeps its size, so that replay breaks the link where
 	// it broke then.
@@ -136,14 +140,4 @@ func (m *Machine) condenseChange(change *replication.Change) *replication.Change
 		}
 		change.Events, change.OmitsEvents, change.OmittedBytes = nil, true, int64(eventBytes)
 	}
-	return change
-}
-
-// cloneOp returns a copy of op that does not keep a whole log entry or chunk in memory.
-func cloneOp(op *kv.Op) *kv.Op {
-	clone := &kv.Op{}
-	if err := codec.V2.Unmarshal(codec.V2.Append(nil, op), clone); err != nil {
-		panic(fmt.Sprintf("state: copy an operation: %v", err))
-	}
-	return clone
 }

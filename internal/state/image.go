@@ -146,9 +146,6 @@ func (i *Image) GetRetainedRange() (first, last replication.Sequence) {
 func (i *Image) ReadChanges(after, through replication.Sequence) []replication.Change {
 	// The events are in the history section, so a page of this size usually encodes to less than a chunk.
 	changes, _ := i.retained.readPage(after, through, replication.ReplyPageBytes)
-	for index := range changes {
-		changes[index].Events = nil
-	}
 	return changes
 }
 
@@ -236,7 +233,7 @@ func (l *Loader) addChanges(changes []replication.Change) error {
 			}
 		}
 		l.retainedRevision = change.Position.Revision
-		m.retained.add(m.condenseChange(&change))
+		m.retainChange(&change)
 	}
 	return nil
 }

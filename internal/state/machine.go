@@ -105,6 +105,12 @@ type Machine struct {
 	producedBytes     int64
 	// maxLeaseCount, if not 0, lowers MaxLeaseCount in a test.
 	maxLeaseCount int
+	// scratch spares each write the allocation of what does not outlast it. It is zero between two writes.
+	scratch struct {
+		change replication.Change
+		reply  replication.Reply
+		events [4]kv.Event
+	}
 }
 
 // NewStandby returns the state of a new cluster that serves nothing until it is initialized or seeded.
@@ -177,7 +183,7 @@ func (m *Machine) emit(change *replication.Change) {
 	if !m.control.Link.IsRetaining() {
 		return
 	}
-	m.retained.add(m.condenseChange(change))
+	m.retainChange(change)
 	// The epoch change of a handover must reach the other cluster.
 	if change.Configuration == nil {
 		m.limitRetention(m.control.Link.RetentionBytes)

@@ -44,7 +44,9 @@ func (m *Machine) applyRequest(command *Command) (*kv.Response, *kv.Error) {
 		return nil, NewMinRevisionError(m.name, request.Floor, m.position.Revision)
 	}
 
-	change := &replication.Change{Reply: &replication.Reply{ID: request.ID, OldestPending: request.OldestPending}}
+	defer m.clearScratch()
+	m.scratch.reply = replication.Reply{ID: request.ID, OldestPending: request.OldestPending}
+	change := &replication.Change{Reply: &m.scratch.reply}
 	if command.isUnversioned {
 		change.EvictWritersBefore = m.replies.GetUnversionedEvictionCutoff(m.position.Revision)
 	} else {
@@ -59,6 +61,12 @@ func (m *Machine) applyRequest(command *Command) (*kv.Response, *kv.Error) {
 	}
 	m.emit(change)
 	return change.Reply.Response, change.Reply.Error
+}
+
+// clearScratch releases the slabs that the last write's events and reply refer to.
+func (m *Machine) clearScratch() {
+	m.scratch.reply = replication.Reply{}
+	clear(m.scratch.events[:])
 }
 
 // NewMinRevisionError reports a client that has seen a revision that the primary never assigned.

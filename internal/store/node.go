@@ -64,6 +64,9 @@ type Node struct {
 	// wasVacantAtStart is that of replication.Status.
 	wasVacantAtStart bool
 
+	// entryDecoder belongs to the goroutine that applies entries.
+	entryDecoder *state.EntryDecoder
+
 	// mutex guards machine and serializes the publication of views.
 	mutex   sync.Mutex
 	machine *state.Machine
@@ -130,7 +133,7 @@ var (
 // Open prepares a node. It serves once Run has been called.
 func Open(config Config) (*Node, error) {
 	n := &Node{config: config, format: config.Disk.Format(), ownWriter: kv.WriterID(rand.Uint64() | 1)}
-	n.machine = state.NewStandby(config.Cluster)
+	n.machine, n.entryDecoder = state.NewStandby(config.Cluster), state.NewEntryDecoder(n.format)
 	n.hub = watch.NewHub(n.machine.GetView(n.peer).Keys)
 	n.proposals.nextToken = rand.Uint64()
 	n.renewals = newBatcher(renewalInterval, maxRenewalRounds, n.renewBatch)

@@ -19,11 +19,10 @@ type replica Node
 // Apply implements consensus.StateMachine.
 func (r *replica) Apply(index uint64, encodedCommands [][]byte) error {
 	n := (*Node)(r)
-	commands := make([]state.Command, len(encodedCommands))
-	for i, encoded := range encodedCommands {
-		if err := state.DecodeCommand(n.format, encoded, &commands[i]); err != nil {
-			return fmt.Errorf("decode command %d of log entry %d: %w", i, index, err)
-		}
+	defer n.entryDecoder.Reset()
+	commands, err := n.entryDecoder.DecodeCommands(encodedCommands)
+	if err != nil {
+		return fmt.Errorf("log entry %d: %w", index, err)
 	}
 	previous := n.current.Load()
 	before := previous.Control

@@ -125,24 +125,28 @@ type Reserver interface {
 
 // UnmarshalWithin is Unmarshal, but returns ErrNoRoom once reserver, which may be nil, refuses an allocation.
 func (f Format) UnmarshalWithin(data []byte, pointerToStruct any, reserver Reserver) error {
+	state := newDecoder(len(data), reserver)
+	return state.readMessage(f, data, pointerToStruct)
+}
+
+func (d *decoder) readMessage(f Format, data []byte, pointerToStruct any) error {
 	plan, value := inspectMessage(pointerToStruct)
 	value.Elem().SetZero()
-	state := newDecoder(len(data), reserver)
 	switch f {
 	case V1:
-		state.readStructV1(slices.Clip(data), plan, value.UnsafePointer())
+		d.readStructV1(slices.Clip(data), plan, value.UnsafePointer())
 	case V2:
-		state.readMessageV2(slices.Clip(data), plan, value.UnsafePointer())
+		d.readMessageV2(slices.Clip(data), plan, value.UnsafePointer())
 	default:
 		panic(fmt.Sprintf("codec: invalid format %d", uint8(f)))
 	}
-	if errors.Is(state.err, ErrNoRoom) {
+	if d.err == nil {
+		return nil
+	}
+	if errors.Is(d.err, ErrNoRoom) {
 		return ErrNoRoom
 	}
-	if state.err != nil {
-		return fmt.Errorf("decode %s as %s: %w: %w", plan.structType, f, ErrMalformed, state.err)
-	}
-	return nil
+	return fmt.Errorf("decode %s as %s: %w: %w", plan.structType, f, ErrMalformed, d.err)
 }
 
 func inspectMessage(pointerToStruct any) (*structPlan, reflect.Value) {

@@ -28,6 +28,8 @@ type decoder struct {
 	// reserver, unless it is nil, has provided reservedBytes that are not allocated yet.
 	reserver      Reserver
 	reservedBytes uint64
+	// arena may be nil.
+	arena *Arena
 }
 
 func newDecoder(inputBytes int, reserver Reserver) decoder {
@@ -137,7 +139,9 @@ func (d *decoder) allocateStruct(plan *valuePlan, address unsafe.Pointer) unsafe
 	}
 	pointer := (*unsafe.Pointer)(address)
 	if *pointer == nil && d.reserveMemory(plan, uint64(plan.target.size)) {
-		*pointer = reflect.New(plan.target.structType).UnsafePointer()
+		if *pointer = d.arena.allocateStructs(plan.target, 1); *pointer == nil {
+			*pointer = reflect.New(plan.target.structType).UnsafePointer()
+		}
 	}
 	return *pointer
 }
@@ -146,6 +150,12 @@ func (d *decoder) allocateStruct(plan *valuePlan, address unsafe.Pointer) unsafe
 func (d *decoder) growSlice(plan *valuePlan, slice *sliceHeader, count int) bool {
 	if !d.reserveMemory(plan, uint64(slice.length+count)*uint64(plan.element.size)) {
 		return false
+	}
+	if slice.capacity == 0 && plan.element.kind == kindStruct {
+		if elements := d.arena.allocateStructs(plan.element.target, count); elements != nil {
+			*slice = sliceHeader{data: elements, capacity: count}
+			return true
+		}
 	}
 	reflect.NewAt(plan.valueType, unsafe.Pointer(slice)).Elem().Grow(count)
 	return true

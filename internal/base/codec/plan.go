@@ -54,6 +54,7 @@ type structPlan struct {
 	// hasVariableSize is false if the struct holds only scalars, directly or in struct fields.
 	hasVariableSize bool
 	size            uintptr
+	typeAddress     uintptr
 	structType      reflect.Type
 }
 
@@ -141,11 +142,15 @@ var (
 	planSlots [1 << planSlotBits]atomic.Pointer[structPlan]
 )
 
+// getTypeAddress identifies a type, which is never moved or freed.
+func getTypeAddress(valueType reflect.Type) uintptr { return reflect.ValueOf(valueType).Pointer() }
+
 func getPlan(structType reflect.Type) *structPlan {
 	const hashMultiplier = 0x9e3779b97f4a7c15
-	slot := &planSlots[uint64(reflect.ValueOf(structType).Pointer())*hashMultiplier>>(64-planSlotBits)]
+	typeAddress := getTypeAddress(structType)
+	slot := &planSlots[uint64(typeAddress)*hashMultiplier>>(64-planSlotBits)]
 	first := slot.Load()
-	if first != nil && first.structType == structType {
+	if first != nil && first.typeAddress == typeAddress {
 		return first
 	}
 	plan := findOrCompilePlan(structType)
@@ -175,7 +180,7 @@ func compileStruct(structType reflect.Type, compiled map[reflect.Type]*structPla
 	if structType.Kind() != reflect.Struct {
 		panic(fmt.Sprintf("codec: %s is not a struct", structType))
 	}
-	plan := &structPlan{structType: structType, size: structType.Size()}
+	plan := &structPlan{structType: structType, typeAddress: getTypeAddress(structType), size: structType.Size()}
 	compiled[structType] = plan
 	for field := range structType.Fields() {
 		if field.IsExported() {

@@ -27,6 +27,8 @@ type Environment struct {
 	ChargesAllWork bool
 	// MaxEventBytes, unless 0, is the sum of GetEventSize beyond which Execute returns no events.
 	MaxEventBytes int
+	// EventBuffer, which is empty and may be nil, is what Execute appends the events to.
+	EventBuffer []kv.Event
 }
 
 // Execute runs op, which has passed kv.Request.Validate, and returns its events.
@@ -55,7 +57,7 @@ func (s *Store) ExecuteUnrefused(
 }
 
 func (e *execution) execute(op *kv.Op) (kv.OpResult, error) {
-	e.oldestRead, e.maxEventBytes = e.base, e.environment.MaxEventBytes
+	e.oldestRead, e.maxEventBytes, e.events = e.base, e.environment.MaxEventBytes, e.environment.EventBuffer
 	err := e.prepare(op)
 	if err == nil {
 		err = e.store.checkLowerBound(e.oldestRead)

@@ -100,7 +100,11 @@ func (s *simulation) write() {
 	requireEqual(s.t, "events", events, expected.events)
 	expected.commit()
 	if len(events) > 0 {
-		requireEqual(s.t, "applied events", s.replica.Apply(events), events)
+		previousRevision := s.replica.GetRevision()
+		s.replica.Apply(events)
+		applied, _, err := s.replica.ScanHistory(previousRevision, s.replica.GetRevision(), 1)
+		requireError(s.t, err, nil)
+		requireEqual(s.t, "applied events", applied, events)
 	}
 	s.head = s.model.getRevision()
 }

@@ -143,13 +143,12 @@ func (s *Store) GetBulkProgress() uint64 { return s.bulkProgress.Load() }
 // During a write it may include part of that write.
 func (s *Store) GetDigest() uint64 { return s.digest.Load() }
 
-// Apply records events, which another store made, as the next revision, and returns
-// the stored copies. It does not read their ModRevision: a caller that compares
-// GetRevision and GetDigest with the origin's detects any divergence.
-func (s *Store) Apply(events []kv.Event) []kv.Event {
+// Apply records events, which another store made, as the next revision. It does not read their ModRevision:
+// a caller that compares GetRevision and GetDigest with the origin's detects any divergence.
+func (s *Store) Apply(events []kv.Event) {
 	w := s.beginWrite()
 	defer s.writeMutex.Unlock()
-	w.events = make([]kv.Event, 0, len(events))
+	w.maxEventBytes = NoEvents
 	for i := range events {
 		if keyValue := events[i].KV; events[i].Type == kv.EventDelete {
 			w.deleteKey(keyValue.Key)
@@ -157,7 +156,7 @@ func (s *Store) Apply(events []kv.Event) []kv.Event {
 			w.addVersion(keyValue, s.index.seek(keyValue.Key))
 		}
 	}
-	return w.commit()
+	w.commit()
 }
 
 // DeleteLeaseKeys deletes the keys of lease id in one revision, in key order. It takes no
@@ -252,6 +251,9 @@ type write struct {
 	onProgress   func() error
 	interruption error
 }
+
+// NoEvents is a limit on event bytes that every event exceeds.
+const NoEvents = 1
 
 // GetEventSize returns the approximate size of event, without Previous, in memory or encoded.
 func GetEventSize(event *kv.Event) int {
