@@ -111,7 +111,8 @@ func (l *changeLog) findSegment(sequence replication.Sequence) *changeSegment {
 	if sequence >= l.open.first {
 		return &l.open
 	}
-	return l.segments[sort.Search(len(l.segments), func(index int) bool { return l.segments[index].first > sequence })-1]
+	following := sort.Search(len(l.segments), func(index int) bool { return l.segments[index].first > sequence })
+	return l.segments[following-1]
 }
 
 // holdsChange reports whether the log has a change with position and digest.

@@ -54,7 +54,8 @@ func TestMachineKeepsNothingThatTheEntryDecoderReuses(t *testing.T) {
 				commands = append(commands, expected.newRandomCommand(random))
 			}
 			for index, result := range actual.source.applyDecoded(decoder, format, commands...) {
-				if expectedResult := expected.source.Apply(&commands[index]); !reflect.DeepEqual(result, expectedResult) {
+				expectedResult := expected.source.Apply(&commands[index])
+				if !reflect.DeepEqual(result, expectedResult) {
 					t.Fatalf("%v: the result is %+v, expected %+v", format, result, expectedResult)
 				}
 			}

@@ -12,8 +12,8 @@ func TestAppendVarintMatchesTheStandardLibrary(t *testing.T) {
 	for shift := range 65 {
 		for _, value := range []uint64{1 << shift, 1<<shift - 1, random.Uint64() >> shift} {
 			for capacity := 1; capacity < 14; capacity++ {
-				actual, expected := appendVarint(make([]byte, 1, capacity), value), binary.AppendUvarint([]byte{0}, value)
-				if !bytes.Equal(actual, expected) {
+				actual := appendVarint(make([]byte, 1, capacity), value)
+				if expected := binary.AppendUvarint([]byte{0}, value); !bytes.Equal(actual, expected) {
 					t.Fatalf("%#x with capacity %d is %x, expected %x", value, capacity, actual, expected)
 				}
 			}
