@@ -72,7 +72,9 @@ type Meter struct {
 	// The current counts of segments and of CPU time began at these samples.
 	segmentStart, cpuStart Sample
 	stealDelay, readDelay  time.Duration
-	leavingShare           float64
+	// isStarved is true if more CPU time was stolen than used, and at least that of one processor.
+	isStarved    bool
+	leavingShare float64
 	// excessStartedAt is when leavingShare last rose from 0.
 	excessStartedAt time.Time
 	// pauseExcess is by how much the recent pauses exceed the time between them.
@@ -110,12 +112,10 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 		}
 		m.segmentStart = sample
 	}
-	if busyTime := sample.BusyTime - m.cpuStart.BusyTime; busyTime >= minCPUTime {
-		m.stealDelay, m.cpuStart = time.Duration(
-			float64(stealDelay)*float64(sample.StolenTime-m.cpuStart.StolenTime)/float64(busyTime)), sample
-	}
+	m.recordStolenTime(sample)
 	// Credits hold a queue near targetQueueDelay, which must count as slow. Stolen time delays each of a request's
-	// steps a little. That matters on a leader, which all requests pass, but it is no reason to load the other nodes.
+	// steps a little. That matters on a leader, which all requests pass, but it is no reason to load the other nodes
+	// until the machine is starved. See journal/wide-load-third-series.md.
 	delay := max(lateness, 2*sample.QueueDelay)
 	m.delay.RecordSample(sample.At, delay)
 	m.slowness.RecordSample(sample.At, max(delay, m.stealDelay))
@@ -126,7 +126,11 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 	}
 	load.SharedDelay = min(load.Delay, 2*sample.SharedSlowness)
 	// The estimate outlasts its cause, so clients leave only while the samples are high too.
-	switch excess := min(delay, load.Delay) - 2*sample.SharedSlowness - delayStep; {
+	leavingDelay := min(delay, load.Delay)
+	if m.isStarved && load.MachineSlowness > stealDelay {
+		leavingDelay = max(leavingDelay, min(m.stealDelay, load.MachineSlowness))
+	}
+	switch excess := leavingDelay - 2*sample.SharedSlowness - delayStep; {
 	case sample.SharedSlowness > maxSharedSlowness:
 		m.leavingShare = 0
 	case excess > 0:
@@ -146,6 +150,14 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 		load.LeavingShare = 1
 	}
 	return load
+}
+
+func (m *Meter) recordStolenTime(sample Sample) {
+	busyTime, stolenTime := sample.BusyTime-m.cpuStart.BusyTime, sample.StolenTime-m.cpuStart.StolenTime
+	if busyTime >= minCPUTime {
+		m.stealDelay = time.Duration(float64(stealDelay) * float64(stolenTime) / float64(busyTime))
+		m.isStarved, m.cpuStart = stolenTime > max(busyTime, sample.At.Sub(m.cpuStart.At)), sample
+	}
 }
 
 // recordPause counts a timer's lateness as a pause if no other node is nearly as slow.

@@ -128,6 +128,36 @@ func TestStolenTimeMakesANodeSlowButMovesNoClient(t *testing.T) {
 	}
 }
 
+func TestClientsLeaveANodeThatLosesMostOfItsCPUTime(t *testing.T) {
+	const ms = time.Millisecond
+	for _, test := range []struct {
+		name                                 string
+		busyTime, stolenTime, sharedSlowness time.Duration
+		sampleCount                          int
+		minShare, maxShare                   float64
+	}{
+		{"70% stolen", 210 * ms, 490 * ms, 30 * ms, 30, 0.6, 0.9},
+		{"a burst", 300 * ms, 700 * ms, 0, 3, 0, 0},
+		{"another node is slow too", 210 * ms, 490 * ms, 300 * ms, 30, 0, 0},
+		{"a nearly idle machine", 21 * ms, 49 * ms, 0, 100, 0, 0},
+	} {
+		f := newMeterFixture()
+		f.sample.SharedSlowness = test.sharedSlowness
+		var peakShare float64
+		for index := range test.sampleCount + 20 {
+			f.sample.BusyTime += test.busyTime
+			if index < test.sampleCount {
+				f.sample.StolenTime += test.stolenTime
+			}
+			peakShare = max(peakShare, f.runSamples(1, 0, 0).LeavingShare)
+		}
+		if peakShare < test.minShare || peakShare > test.maxShare {
+			t.Errorf("%s: LeavingShare reached %.2f, expected %v to %v", test.name, peakShare, test.minShare,
+				test.maxShare)
+		}
+	}
+}
+
 func TestOnlyADelayThatAnotherNodeSharesLengthensTimeouts(t *testing.T) {
 	for sharedSlowness, expected := range map[time.Duration]time.Duration{
 		0: 0, 400 * time.Millisecond: 200 * time.Millisecond,
