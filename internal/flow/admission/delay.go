@@ -73,8 +73,8 @@ type Meter struct {
 	segmentStart, cpuStart Sample
 	stealDelay, readDelay  time.Duration
 	// isStarved is true if more CPU time was stolen than used, and at least that of one processor.
-	isStarved    bool
-	leavingShare float64
+	isStarved                     bool
+	leavingShare, starvationShare float64
 	// excessStartedAt is when leavingShare last rose from 0.
 	excessStartedAt time.Time
 	// pauseExcess is by how much the recent pauses exceed the time between them.
@@ -115,7 +115,7 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 	m.recordStolenTime(sample)
 	// Credits hold a queue near targetQueueDelay, which must count as slow. Stolen time delays each of a request's
 	// steps a little. That matters on a leader, which all requests pass, but it is no reason to load the other nodes
-	// until the machine is starved. See journal/wide-load-third-series.md.
+	// until the machine is starved.
 	delay := max(lateness, 2*sample.QueueDelay)
 	m.delay.RecordSample(sample.At, delay)
 	m.slowness.RecordSample(sample.At, max(delay, m.stealDelay))
@@ -126,19 +126,14 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 	}
 	load.SharedDelay = min(load.Delay, 2*sample.SharedSlowness)
 	// The estimate outlasts its cause, so clients leave only while the samples are high too.
-	leavingDelay := min(delay, load.Delay)
-	if m.isStarved && load.MachineSlowness > stealDelay {
-		leavingDelay = max(leavingDelay, min(m.stealDelay, load.MachineSlowness))
-	}
-	switch excess := leavingDelay - 2*sample.SharedSlowness - delayStep; {
+	switch excess := min(delay, load.Delay) - 2*sample.SharedSlowness - delayStep; {
 	case sample.SharedSlowness > maxSharedSlowness:
 		m.leavingShare = 0
 	case excess > 0:
 		if m.leavingShare == 0 {
 			m.excessStartedAt = sample.At
 		}
-		m.leavingShare = min(m.leavingShare+leavingRate*min(float64(excess)/float64(maxExcess),
-			1)*sample.Interval.Seconds(), 1)
+		m.leavingShare = raiseShare(m.leavingShare, excess, sample.Interval)
 	default:
 		m.leavingShare = max(m.leavingShare-returningRate*sample.Interval.Seconds(), 0)
 	}
@@ -146,10 +141,27 @@ func (m *Meter) RecordSample(sample Sample) NodeLoad {
 	if sample.At.Sub(m.excessStartedAt) >= sharedSlownessLag {
 		load.LeavingShare = m.leavingShare
 	}
+	load.LeavingShare = max(load.LeavingShare, m.updateStarvationShare(sample, load.MachineSlowness))
 	if m.pauseExcess >= maxPauseExcess {
 		load.LeavingShare = 1
 	}
 	return load
+}
+
+func raiseShare(share float64, excess, interval time.Duration) float64 {
+	return min(share+leavingRate*min(float64(excess)/float64(maxExcess), 1)*interval.Seconds(), 1)
+}
+
+// updateStarvationShare returns the share of the clients that should leave because of stolen CPU time. They did not
+// cause that, so the share falls as fast as it rises. See journal/wide-load-third-series.md.
+func (m *Meter) updateStarvationShare(sample Sample, machineSlowness time.Duration) float64 {
+	excess := min(m.stealDelay, machineSlowness) - 2*sample.SharedSlowness - delayStep
+	if m.isStarved && machineSlowness > stealDelay && excess > 0 && sample.SharedSlowness <= maxSharedSlowness {
+		m.starvationShare = raiseShare(m.starvationShare, excess, sample.Interval)
+	} else {
+		m.starvationShare = max(m.starvationShare-leavingRate*sample.Interval.Seconds(), 0)
+	}
+	return m.starvationShare
 }
 
 func (m *Meter) recordStolenTime(sample Sample) {

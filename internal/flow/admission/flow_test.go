@@ -144,7 +144,7 @@ func TestClientsLeaveANodeThatLosesMostOfItsCPUTime(t *testing.T) {
 		f := newMeterFixture()
 		f.sample.SharedSlowness = test.sharedSlowness
 		var peakShare float64
-		for index := range test.sampleCount + 20 {
+		for index := range test.sampleCount + 30 {
 			f.sample.BusyTime += test.busyTime
 			if index < test.sampleCount {
 				f.sample.StolenTime += test.stolenTime
@@ -154,6 +154,9 @@ func TestClientsLeaveANodeThatLosesMostOfItsCPUTime(t *testing.T) {
 		if peakShare < test.minShare || peakShare > test.maxShare {
 			t.Errorf("%s: LeavingShare reached %.2f, expected %v to %v", test.name, peakShare, test.minShare,
 				test.maxShare)
+		}
+		if load := f.runSamples(1, 0, 0); load.LeavingShare != 0 {
+			t.Errorf("%s: 3 s after the recovery, LeavingShare is %.2f, expected 0", test.name, load.LeavingShare)
 		}
 	}
 }
