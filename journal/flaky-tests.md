@@ -75,9 +75,9 @@ connections, and a channel cannot leave its bubble.
 
 ## Not fixed
 
-- In `TestDifferential` the stock etcd, which is the reference and talks to no process of the product, has reset its connection twice: once in 46 runs, and once in a CI run (seed 1, a small put, request 3,922, 152 s after the start). The site answered that put.
-  - Its log was lost both times. The first remedy reported it only after a known exit, and a crash closes the connections before the exit is known. A failed test now always prints the exit status and the log.
-  - Eight stock members with about 12,000 requests each from the same generator did not reproduce it. The kernel logged no OOM kill, and the disk had room. The error names no GOAWAY, which speaks against etcd's limit on pings. A crash of etcd is the remaining guess.
+- On 2 cores `TestEveryFieldEndToEnd` exceeds its 60 s for a move. The start of the targets raises the 99th percentile of writes from 26 ms to about 500 ms, 10 s before the move, which then waits for the baseline of a minute to follow.
+  A node cannot tell that from the saturated site for which the pause exists. A minimum of one client a second would finish this move, but was not built: `TestMovePausesOnASaturatedSiteAndARollbackDoesNot` allows 10 of 10,000 clients in a minute,
+  and a minimum only for small groups would remove the protection where each client is heaviest.
 - Two limits of the fault matrix depend on the machine. They are unchanged.
 
 | Matrix on 8 cores | Longest request in any case | Lease expiry delay in `split-ownership` (limit 6,000 ms) | Result |
@@ -133,6 +133,20 @@ Over HTTP that made a body of two JSON values, which Patroni takes for a failed 
 Those two runs had two more failures, whose limits are unchanged. `TestSourceOnlyNpmThroughMigration` twice finished four of five rounds in its minute, because each round starts Node.js, which took up to 19 s.
 One call of kube-apiserver took 3 s, with 0.9 s of stalls, while a gateway was removed. That time includes the test's hold on its calls, which no longer covers the search for the leader.
 
+## A call of 2.4 s through kube-apiserver
+
+`TestKubernetesThroughEtcdMigration` failed in CI just after its first gateway had started. The test's hold on its calls was not the cause, because the timer starts after it.
+Its controllers had finished about one round a second, against about 20 in a run alone. The package ran 11 tests at once on 11 cores, and a site of v1 and v2 takes over a core even when idle:
+86 nodes took 9 cores, with no single cause in the profile. About 200 threads were runnable. The stall meter subtracts only the delays of one goroutine that exceed 50 ms, and a call passes through many.
+
+| On 10 cores, one run each | Longest call (limit 2,000 ms) | Paused leader's longest call (same limit) | The package |
+|---|---|---|---|
+| 10 tests at a time | 1,381 ms | 1,589 ms | about 165 s |
+| That test alone | 320 ms | | |
+| 4 at a time, with the gateway's fix | 277 ms | 1,231 ms | about 125 s |
+
+CI now runs 4 at a time. A starting gateway also [held calls](bugs/bug-etcd-gateway-accepts-before-it-serves.md) for at least 300 ms.
+
 ## The duration of CI
 
 A run took 22 to 23 minutes on 32 cores. Running more packages at once is what made tests fail above, so no timing-sensitive test got fewer cores.
@@ -142,3 +156,12 @@ A run took 22 to 23 minutes on 32 cores. Running more packages at once is what m
 | The linters, the tools and all test binaries build at once, before any test. `-p 4` and `-p 1` had limited the compilers too. | not measured |
 | A mutation's run ends at its first report, and the slowest sequences start last. | Three sampled mutations took 15 s of CPU instead of 75 s, partly through a warmer build cache. |
 | The mutations, which took 230 s alone, follow the audit on its third of the cores. | That third was idle for 160 s. |
+
+The suites then grew to about 1,650 s. The gains below are computed from the packages' durations in earlier runs.
+
+| Change | Gain |
+|---|---|
+| The mutations and the CPU-bound simulations run beside the build, on all cores. | The tests with real timeouts no longer share the CPU with them. |
+| `flow/route` and `store/checkpoint` under the race detector, which took 287 s and 154 s on few cores, start first. | About 150 s of the race stage. |
+| The thirds are balanced, and the simulation of the etcd mirror no longer runs again with the tag `external`. | About 880 s became 650 s. |
+| Running the mutations at idle priority throughout | Not built. It would save 2 minutes, but nodes read the machine's CPU use, and would see it saturated. |
