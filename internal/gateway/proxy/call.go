@@ -59,7 +59,7 @@ func (s *session) startCall(header mux.Header, body mux.Payload) (isStarted bool
 		s.sendError(header, errNoRoom)
 		return false, nil
 	}
-	started := &call{session: s, request: mux.NewRelayedMessage(header, body)}
+	started := &call{session: s, request: mux.NewRelayedMessage(header, new(body))}
 	started.request.Priority, started.ticket.Value = method.HasPriority(), started
 	s.calls.AddCall(header.ID, started)
 	if started.request.Priority || started.enterBacklog(getClass(class)) {
@@ -111,7 +111,8 @@ func (k *call) refuse(cause *kv.Error) {
 
 func (s *session) sendError(request mux.Header, cause *kv.Error) {
 	request.Type = mux.FrameError
-	s.client.sendMessage(mux.EncodeMessage(s.link.format, request, cause), budget.Requests)
+	s.client.queueMessage(mux.EncodeMessage(s.link.format, request, cause))
+	s.client.scheduleFlush(false)
 }
 
 // finishCall follows the node's reply.

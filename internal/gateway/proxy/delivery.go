@@ -16,6 +16,8 @@ const maxCloseMessageBytes = 2 << 10
 type delivery struct {
 	client *client
 	charge budget.Unsent
+	// body is the payload of a relayed message, which so needs no allocation of its own.
+	body mux.Payload
 }
 
 // RecordFrame implements mux.Receipt.
@@ -28,26 +30,25 @@ func (d *delivery) RecordFrame(size int, isLast bool) {
 	}
 }
 
-// queueMessage charges next to the given pool. That of requests evicts a client that lets its messages pile up.
-func (c *client) queueMessage(next mux.Message, kind budget.Kind) {
-	next.Receipt = &delivery{c, c.connection.Account.ChargeUnsent(kind, next.GetSize()+messageOverheadBytes)}
-	c.connection.Outbox.QueueMessage(next)
+// chargeMessage charges next to the given pool. That of requests evicts a client that lets its messages pile up.
+func (d *delivery) chargeMessage(next mux.Message, kind budget.Kind) mux.Message {
+	d.charge, next.Receipt = d.client.connection.Account.ChargeUnsent(kind, next.GetSize()+messageOverheadBytes), d
+	return next
 }
 
-func (c *client) sendMessage(next mux.Message, kind budget.Kind) {
-	c.queueMessage(next, kind)
-	c.scheduleFlush(next.Priority)
+// queueMessage takes a message of the gateway itself.
+func (c *client) queueMessage(next mux.Message) {
+	c.connection.Outbox.QueueMessage((&delivery{client: c}).chargeMessage(next, budget.Requests))
 }
 
 // queueClose has no priority, so that it follows the session's updates.
 func (c *client) queueClose(id mux.SessionID, cause *kv.Error) {
 	reason := *cause
 	reason.Message = reason.Message[:min(len(reason.Message), maxCloseMessageBytes)]
-	c.queueMessage(mux.EncodeMessage(mux.GatewayFormat, mux.Header{Type: mux.FrameClose, Session: id}, &reason),
-		budget.Requests)
+	c.queueMessage(mux.EncodeMessage(mux.GatewayFormat, mux.Header{Type: mux.FrameClose, Session: id}, &reason))
 }
 
-// scheduleFlush leaves the system call to a worker, so that a link's read loop makes none.
+// scheduleFlush leaves the system call to a worker.
 func (c *client) scheduleFlush(isUrgent bool) {
 	switch wasScheduled := c.isFlushScheduled.Swap(true); {
 	case isUrgent:

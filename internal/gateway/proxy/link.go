@@ -31,6 +31,7 @@ type link struct {
 	servedAt         atomic.Pointer[time.Time]
 	isFlushScheduled atomic.Bool
 	pacer            mux.WritePacer
+	directWrites     writeBudget
 	sessionCount     atomic.Int64
 	// medianSlowness is the node's latest kv.Flow.GatewaySlowness.
 	medianSlowness atomic.Int64
@@ -69,7 +70,9 @@ func (l *link) getRoundTrip() time.Duration {
 
 // scheduleFlush writes the queued messages after the readers that are ready have run, so that theirs share the write.
 func (l *link) scheduleFlush() {
-	if !l.isFlushScheduled.Load() && !l.isFlushScheduled.Swap(true) {
+	if !l.isFlushScheduled.Load() &&
+		l.pacer.TakeToken(int(l.sessionCount.Load()), len(l.proxy.state.Load().Topology.Gateways)) &&
+		!l.isFlushScheduled.Swap(true) {
 		socket.Readers.StartTask(l)
 	}
 }
@@ -77,9 +80,7 @@ func (l *link) scheduleFlush() {
 // RunTask implements wakeup.Task.
 func (l *link) RunTask() {
 	l.isFlushScheduled.Store(false)
-	if l.pacer.TakeToken(int(l.sessionCount.Load()), len(l.proxy.state.Load().Topology.Gateways)) {
-		l.outbox.Flush()
-	}
+	l.outbox.Flush()
 }
 
 // startWaitingCalls follows each release of slots. The caller holds the mutex.

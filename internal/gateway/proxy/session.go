@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"sync/atomic"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/flow/budget"
@@ -59,7 +60,7 @@ func (s *session) handleClientMessage(header mux.Header, body mux.Payload) (isRe
 	case header.Type == mux.FrameCancel:
 		return s.cancelCall(header.ID), nil
 	}
-	next := mux.NewRelayedMessage(mux.Header{Type: header.Type}, body)
+	next := mux.NewRelayedMessage(mux.Header{Type: header.Type}, new(body))
 	next.Priority = header.Type == mux.FrameCredit
 	s.sendToNode(next)
 	return true, nil
@@ -86,16 +87,32 @@ func (s *session) RecordFrame(size int, isLast bool) {
 // HandleSessionMessage implements mux.SessionHandler.
 func (s *session) HandleSessionMessage(header mux.Header, body mux.Payload) {
 	c := s.client
+	next, isDue := s.prepareDelivery(header, body)
+	switch {
+	case !isDue:
+	case !c.hasNewState() && s.link.directWrites.takeToken(time.Now()):
+		c.connection.Outbox.SendMessage(next)
+	default:
+		c.connection.Outbox.QueueMessage(next)
+		c.scheduleFlush(next.Priority)
+	}
+}
+
+// prepareDelivery returns the charged message for the client, unless it has dropped, deferred or answered the node's.
+func (s *session) prepareDelivery(header mux.Header, body mux.Payload) (next mux.Message, isDue bool) {
+	c := s.client
 	s.link.mutex.Lock()
 	defer s.link.mutex.Unlock()
 	if s.isClosing {
-		return
+		return next, false
 	}
-	next := mux.NewRelayedMessage(mux.Header{Type: header.Type, Session: s.id, ID: header.ID}, body)
-	switch header.Type {
-	case mux.FrameOffer:
+	if header.Type == mux.FrameOffer {
 		s.handleOffer(header.ID, body)
-		return
+		return next, false
+	}
+	receipt := &delivery{client: c, body: body}
+	next = mux.NewRelayedMessage(mux.Header{Type: header.Type, Session: s.id, ID: header.ID}, &receipt.body)
+	switch header.Type {
 	case mux.FrameReply, mux.FrameError:
 		next.Method, next.Priority = header.Method, header.Method == mux.MethodRenew
 		s.finishCall(header.ID)
@@ -104,17 +121,16 @@ func (s *session) HandleSessionMessage(header mux.Header, body mux.Payload) {
 	case mux.FrameSession:
 		c.proxy.counters.updateCount.Add(1)
 		if header.Method == mux.MethodDeferrable {
-			c.queueMessage(next, budget.Requests)
-			return
+			c.connection.Outbox.QueueMessage(receipt.chargeMessage(next, budget.Requests))
+			return next, false
 		}
 	}
 	if grantedBytes, isGranted := s.grants[header.ID]; isGranted && header.Type != mux.FrameCredit {
 		delete(s.grants, header.ID)
-		c.sendMessage(next, getOfferKind(header.ID))
-		c.connection.Account.Release(getOfferKind(header.ID), grantedBytes)
-		return
+		defer c.connection.Account.Release(getOfferKind(header.ID), grantedBytes)
+		return receipt.chargeMessage(next, getOfferKind(header.ID)), true
 	}
-	c.sendMessage(next, budget.Requests)
+	return receipt.chargeMessage(next, budget.Requests), true
 }
 
 // close asks the node to end the session.

@@ -16,15 +16,15 @@ const MethodDeferrable Method = 1
 const offerBytes = 4
 
 // NewRelayedMessage returns a message whose payload is body, without a copy.
-func NewRelayedMessage(header Header, body Payload) Message {
-	return Message{Header: header, relayed: &body}
+func NewRelayedMessage(header Header, body *Payload) Message {
+	return Message{Header: header, relayed: body}
 }
 
 // NewOffer returns the FrameOffer of offered. It has no priority, so that it follows the session's previous update.
 func NewOffer(offered Message) Message {
 	payload := binary.LittleEndian.AppendUint32(nil, uint32(offered.GetSize()))
 	return NewRelayedMessage(Header{Type: FrameOffer, Session: offered.Session, ID: offered.ID},
-		Payload{lastBlock: payload})
+		&Payload{lastBlock: payload})
 }
 
 // ParseOffer returns the size that the payload of a FrameOffer announces.
