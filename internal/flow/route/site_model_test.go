@@ -107,6 +107,7 @@ type modelCounts struct {
 	directDials []string
 	// gatewayDialCount excludes standbyDialCount.
 	gatewayDialCount, standbyDialCount, attachCount, reportCount int
+	stepCount                                                    int
 	maxLatency                                                   time.Duration
 }
 
@@ -282,7 +283,7 @@ func (m *siteModel) advanceTick() {
 		}
 	}
 	m.advanceRequest()
-	if !m.stepAt.IsZero() && !m.now.Before(m.stepAt) {
+	if !m.stepAt.IsZero() && !m.now.Before(m.stepAt) && !m.skipStep() {
 		m.stepRouter()
 	}
 }
@@ -400,10 +401,13 @@ func (m *siteModel) advanceSession(s *modelSession) {
 	}
 	if topology := s.cursor.Advance(cmp.Or(c.staleTopology, m.topology)); topology != nil {
 		m.router.HandleTopology(m.now, topology)
+		hasChanged = true
 	}
 	m.router.HandleCaughtUp(s.id, true)
 	s.sentAt, s.isProbed, s.isLagging = m.now, false, false
-	m.stepRouter()
+	if hasChanged || !m.skipStep() {
+		m.stepRouter()
+	}
 }
 
 func (m *siteModel) advanceRequest() {
@@ -433,17 +437,48 @@ func (m *siteModel) advanceRequest() {
 	if s.via != nil {
 		s.via.sentAt = m.now
 	}
+	m.skipStep()
 }
 
-func (m *siteModel) stepRouter() {
+// skipStep calls SkipStep, and compares the result with a Step of a copy of the router.
+func (m *siteModel) skipStep() bool {
+	stepAt, isSkipped := m.router.SkipStep(m.now)
+	if !isSkipped {
+		return false
+	}
+	clone := cloneRouter(m.router)
+	if g := &clone.gateways; g.current != nil {
+		g.current = new(*g.current)
+		g.connections = []*gatewayConnection{g.current}
+	}
+	m.reportArrivals(clone)
+	actions, expectedAt := clone.Step(m.now)
+	m.stepAt = stepAt
+	if s := m.findSession(m.requestSession); s != nil {
+		if checkAt := m.sentAt.Add(m.router.GetCheckDelay(s.id)); checkAt.After(m.now) && checkAt.Before(stepAt) {
+			stepAt = checkAt
+		}
+	}
+	m.requireTrue(len(actions) == 0 && stepAt.After(m.now) && !stepAt.After(expectedAt),
+		"SkipStep at %v has skipped the actions %+v, and scheduled the next Step at %v; expected none and %v", m.now,
+		actions, stepAt, expectedAt)
+	return true
+}
+
+func (m *siteModel) reportArrivals(r *Router) {
 	for _, c := range m.connections {
-		m.router.HandleGatewayArrival(c.id, c.sentAt)
+		r.HandleGatewayArrival(c.id, c.sentAt)
 	}
 	for _, s := range m.sessions {
 		if s.via != nil && s.notice != nil {
-			m.router.HandleArrivals(s.id, s.via.sentAt, time.Time{}, 0)
+			r.HandleArrivals(s.id, s.via.sentAt, time.Time{}, 0)
 		}
 	}
+}
+
+func (m *siteModel) stepRouter() {
+	m.reportArrivals(m.router)
+	m.stepCount++
 	actions, stepAt := m.router.Step(m.now)
 	m.requireTrue(stepAt.IsZero() || stepAt.After(m.now), "Step at %v scheduled the next at %v", m.now, stepAt)
 	m.stepAt = stepAt

@@ -60,17 +60,26 @@ func (r *Router) recordSteadyState() {
 // isSteady reports whether no decision awaits a message or another Step.
 func (r *Router) isSteady() bool {
 	active := r.active
-	if len(r.actions) > 0 || r.candidate != nil || len(r.gateways.connections) > 0 || len(r.sessions) > 2 ||
+	if len(r.actions) > 0 || r.candidate != nil || !r.gateways.isSteady() || len(r.sessions) > 2 ||
 		r.getRequestHealth(active) != healthServing || !r.isAssigned(active.Cluster) {
 		return false
 	}
 	for _, s := range r.sessions {
 		if !s.open || s.unresponsive || s.isProbed || s.transferDuration > 0 || !s.sent.pingedAt.IsZero() ||
-			!s.timedOutSentAt.IsZero() || r.clusters[s.Cluster].failureCount > 0 ||
+			!s.timedOutSentAt.IsZero() || r.clusters[s.Cluster].failureCount > 0 || !r.gateways.isOnPath(s) ||
 			s != active && (s.Cluster == active.Cluster || len(s.sendTimes) > 0) {
 			return false
 		}
 	}
 	// No probe is scheduled for a request that has had one, but the next request may need one.
 	return len(active.sendTimes) == 0 || active.probedAt.Before(active.sendTimes[0])
+}
+
+// isSteady reports whether the path changes only at a deadline, or with the state of a gateway.
+func (g *gatewayRoute) isSteady() bool {
+	if !g.isInUse {
+		return len(g.connections) == 0
+	}
+	return len(g.connections) == 1 && g.current.isHealthy() && !g.current.state.IsSlow && !g.current.state.ShouldMove &&
+		!g.search.isRunning() && g.standby.pending == nil
 }

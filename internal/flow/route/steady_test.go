@@ -46,3 +46,18 @@ func TestExplainedDelayCausesNoProbes(t *testing.T) {
 		}
 	}
 }
+
+func TestSteadyClientOfAGatewayStepsOnlyAtDeadlines(t *testing.T) {
+	const duration, requestInterval = time.Minute, 500 * time.Millisecond
+	for seed := range testsupport.GetSeedCount(20) {
+		m := startGatewayClient(t, seed, 3, seed%2 == 0)
+		for range duration / requestInterval {
+			m.isIdle = false
+			m.runFor(tickInterval)
+			m.isIdle = true
+			m.runFor(requestInterval - tickInterval)
+		}
+		maxCount := int(3 * (duration/reportInterval + 1))
+		m.requireTrue(m.stepCount <= maxCount, "%d steps in %v, expected at most %d", m.stepCount, duration, maxCount)
+	}
+}
