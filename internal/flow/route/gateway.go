@@ -282,6 +282,10 @@ func (r *Router) setPath(c *gatewayConnection) {
 	if c != nil {
 		if previous := g.current; previous != nil {
 			previous.isAbandoned = previous.isUnresponsive || previous.state.ShouldMove
+			if previous.isUnresponsive {
+				// All of its clients get here within a second, and their requests need only the active sessions.
+				r.idleDialAt = r.now.Add(r.drawJitter(idleRedialJitter))
+			}
 		}
 		g.current, c.isTrial, c.isAbandoned = c, false, false
 	}
@@ -395,7 +399,7 @@ func (r *Router) needsSessionOnPath(index int) bool {
 	}
 	best, bestHealth := r.findBest(index)
 	if best == nil || r.gateways.isOnPath(best) || best != r.active && !r.isAssigned(index) &&
-		!r.needsIdleSession(index) {
+		(!r.needsIdleSession(index) || best.unresponsive) {
 		return false
 	}
 	return r.findSessionOnPath(index, bestHealth) == nil

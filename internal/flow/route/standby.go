@@ -62,14 +62,14 @@ func (r *Router) activateStandby() {
 }
 
 // openActivatedStandby completes that dial. If the answer was late, the gateways or this client are probably
-// overloaded, so the current gateway gets twice as long to recover: moving the watches would add to the load.
+// overloaded, so the current gateway may be twice as late: moving the watches would add to the load.
 func (r *Router) openActivatedStandby() {
 	g := &r.gateways
 	for _, c := range g.connections {
 		if !c.isOpen && !c.answeredAt.IsZero() && (!g.search.isRunning() || r.needsOtherPath()) {
 			lateness := min(c.answeredAt.Sub(c.dialedAt)-normalDelay, responseTimeout)
 			c.isOpen = g.current == nil || g.current.state.IsCutOff || lateness <= 0 ||
-				r.hasPassed(c.answeredAt.Add(2*lateness))
+				r.hasPassed(c.dialedAt.Add(normalDelay+2*lateness))
 		}
 	}
 }

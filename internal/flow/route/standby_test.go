@@ -187,3 +187,43 @@ func TestClientThatOneGatewayRefusesAStandbyDoesNotAskTheOthersAtOnce(t *testing
 		m.requireTrue(m.standbyDialCount == 1, "%d standby dials, expected 1", m.standbyDialCount)
 	}
 }
+
+func TestFailoverOpensTheIdleSessionAfterTheActiveOne(t *testing.T) {
+	earlyCount := 0
+	for seed := range uint64(modelSeedCount) {
+		m := startGatewayClient(t, seed, 3, true)
+		standby := m.getStandby()
+		countSessions := func() (count int) {
+			for _, s := range m.sessions {
+				if s.via.address == standby {
+					count++
+				}
+			}
+			return count
+		}
+		m.gateways[m.getActiveGateway()].isPaused = true
+		m.runUntil(time.Second, "the client opens a session", func() bool { return countSessions() > 0 })
+		earlyCount += countSessions() - 1
+		m.runUntil(idleRedialJitter+time.Second, "the client has both sessions", func() bool {
+			return countSessions() == 2
+		})
+	}
+	if earlyCount > modelSeedCount/10 {
+		t.Errorf("%d of %d clients opened both sessions at once, expected at most a tenth", earlyCount, modelSeedCount)
+	}
+}
+
+func TestLateStandbyIsAdoptedAfterTwiceItsLateness(t *testing.T) {
+	const lateness = 200 * time.Millisecond
+	for seed := range uint64(modelSeedCount) {
+		m := startGatewayClient(t, seed, 3, false)
+		standby := m.getStandby()
+		m.gateways[m.getActiveGateway()].isPaused, m.gateways[standby].isPaused = true, true
+		m.runUntil(time.Second, "the standby is activated", func() bool { return m.router.gateways.standby.ready == nil })
+		m.runFor(normalDelay + lateness - tickInterval)
+		m.gateways[standby].isPaused = false
+		elapsed := m.runUntil(time.Second, "it is adopted", func() bool { return m.getActiveGateway() == standby })
+		m.requireTrue(elapsed >= lateness && elapsed <= lateness+5*tickInterval,
+			"the client moved %v after the answer, expected %v", elapsed, lateness)
+	}
+}
