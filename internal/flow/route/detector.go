@@ -21,8 +21,9 @@ const (
 	// request.
 	minProbeDelay = 2 * normalDelay
 	maxProbeDelay = 300 * time.Millisecond
-	// A node that has lengthened its heartbeat interval gets probes later by as much, up to maxProbeExtension. It has
-	// many sessions or was late, and one slow moment would bring it a probe from each. See journal/twelve-cores.md.
+	// A node that has lengthened its heartbeat interval gets probes later by half as much, up to maxProbeExtension. It
+	// has many sessions or was late, and one slow moment would bring it a probe from each. Only lateness reaches the
+	// limit. See journal/failover-at-peak.md.
 	maxProbeExtension = 400 * time.Millisecond
 	// suspectTimeout is how long an idle session may leave a probe unanswered before it counts as unresponsive.
 	suspectTimeout = 8 * time.Second
@@ -121,7 +122,7 @@ func (r *Router) HandleArrivals(id SessionID, dataAt, replyFragmentAt time.Time,
 }
 
 func (s *Session) getProbeDelay() time.Duration {
-	extension := min(s.flow.HeartbeatInterval-kv.ActiveHeartbeatInterval, maxProbeExtension)
+	extension := min((s.flow.HeartbeatInterval-kv.ActiveHeartbeatInterval)/2, maxProbeExtension)
 	return min(minProbeDelay+2*s.latency, maxProbeDelay) + max(2*s.flow.Delay, extension)
 }
 

@@ -103,7 +103,7 @@ func TestLostDialsAreRepeatedWithoutBackoff(t *testing.T) {
 func TestProbeFollowsALongerHeartbeatIntervalUpToALimit(t *testing.T) {
 	const ms = time.Millisecond
 	for interval, expected := range map[time.Duration]time.Duration{
-		600 * ms: 100 * ms, 800 * ms: 300 * ms, 2000 * ms: 500 * ms,
+		600 * ms: 100 * ms, 800 * ms: 200 * ms, 1000 * ms: 300 * ms, 2000 * ms: 500 * ms,
 	} {
 		s := startSimulation(t, 1, false)
 		// A simulated node uses a new interval before it announces it.
