@@ -16,9 +16,6 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// tickResolution lets about 100 of a node's 8,000 idle sessions tick together.
-const tickResolution = 64 * time.Millisecond
-
 // session implements kv.Session.
 type session struct {
 	node   *Node
@@ -104,10 +101,9 @@ func (s *session) HandleTick() {
 	s.wake()
 }
 
-// scheduleTick rounds delay down, so that the timers of many sessions share a wake-up of the process.
 func (s *session) scheduleTick(delay time.Duration) {
 	if s.progressTimer != nil {
-		s.progressTimer.Reset(delay - time.Duration(time.Now().Add(delay).UnixNano())%tickResolution)
+		s.progressTimer.Reset(alignTickDelay(time.Now(), delay))
 	}
 }
 
@@ -209,7 +205,7 @@ func (s *session) poll() (*kv.Update, error) {
 		if !isTimerDue {
 			return nil, nil
 		}
-		if !active && (s.hello.IsMultiplexed || time.Since(s.updatedAt) < s.hello.GetIdleInterval()) {
+		if !active && (s.hello.IsMultiplexed || !isIdleHeartbeatDue(&s.hello, time.Since(s.updatedAt))) {
 			// The timer keeps its interval, because it also finds a changed notice.
 			s.scheduleTick(kv.IdleHeartbeatInterval)
 			return nil, nil
@@ -236,7 +232,8 @@ func (s *session) poll() (*kv.Update, error) {
 	} else {
 		s.scheduleTick(kv.IdleHeartbeatInterval)
 	}
-	return &update, nil
+	// A poll that finds nothing allocates nothing.
+	return new(update), nil
 }
 
 // Close implements kv.Session.
