@@ -21,7 +21,7 @@ func (n *Node) runLoadMeasurements(ctx context.Context) {
 		sample.ResponsiveSentCount, sample.ResponsiveRetransmittedCount = socket.GetResponsiveCounts()
 		sample.QueueDelay = n.admission.GetLocalDelay()
 		load := meter.RecordSample(sample)
-		load.ActiveSessionCount = n.sessions.countActive()
+		load.ActiveSessionCount, load.SessionCount = n.sessions.countActive(), n.sessions.count.Load()
 		n.load.Store(&load)
 		n.raft.SetDelay(load.Slowness, load.MachineSlowness)
 	})

@@ -56,12 +56,12 @@ func (s *session) sendToNode(cost time.Duration, handle func()) {
 	s.toNode.send(messageBytes, func() { s.node.cpu.addJob(cost, handle) })
 }
 
-func (s *session) takeChangedFlow() *kv.Flow {
+func (s *session) takeChangedFlow(isInReply bool) *kv.Flow {
 	n := s.node
 	load := s.meter.GetLoad(n.GetTime())
 	flow := admission.GetFlow(s.client.id, s.flow, load, n.scheduler.RecordSession(s.client.group.name, load), n.load)
 	flow = s.hold.HoldFlow(n.GetTime(), s.flow, flow)
-	if flow == s.flow {
+	if flow == s.flow || isInReply && !admission.IsUrgentChange(s.flow, flow) {
 		return nil
 	}
 	s.flow = flow
@@ -71,13 +71,13 @@ func (s *session) takeChangedFlow() *kv.Flow {
 func (s *session) sendUpdate(update kv.Update) {
 	s.sentAt = s.node.Now
 	s.node.cpu.addJob(sendCost, func() {
-		update.Flow = s.takeChangedFlow()
+		update.Flow = s.takeChangedFlow(false)
 		s.toClient.send(messageBytes, func() { s.client.handleUpdate(s, update) })
 	})
 }
 
 func (s *session) sendReply(a *attempt, isShed bool) {
-	flow := s.takeChangedFlow()
+	flow := s.takeChangedFlow(true)
 	s.meter.EndRequest(admission.WriteKind)
 	s.sentAt = s.node.Now
 	s.toClient.send(messageBytes, func() {

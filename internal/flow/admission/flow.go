@@ -20,7 +20,8 @@ const (
 
 // NodeLoad is what a node measures of itself.
 type NodeLoad struct {
-	ActiveSessionCount int64
+	// SessionCount, which may be 0, includes the idle sessions.
+	ActiveSessionCount, SessionCount int64
 	// Delay is how late its messages may be, for lack of CPU or through packet loss.
 	Delay time.Duration
 	// SharedDelay is the part of Delay that another node has too. Only that is a reason for a client to wait instead of
@@ -47,7 +48,8 @@ func (l NodeLoad) GetLinkDelay() time.Duration {
 
 // GetFlow returns what to tell client, which was last told previous.
 func GetFlow(client kv.ClientID, previous kv.Flow, session SessionLoad, group GroupLoad, node NodeLoad) kv.Flow {
-	interval := (time.Duration(node.ActiveSessionCount) * heartbeatSpacing).Round(delayStep)
+	// Idle sessions count, or a site's heartbeats would nearly triple while a move divides it between two clusters.
+	interval := (time.Duration(max(node.ActiveSessionCount, node.SessionCount)) * heartbeatSpacing).Round(delayStep)
 	delay := max(node.SharedDelay, node.ReadDelay/2)
 	if !node.WasPaused {
 		delay = max(delay, group.QueueDelay)

@@ -28,6 +28,17 @@ func (h *FlowHold) HoldFlow(now time.Time, previous, next kv.Flow) kv.Flow {
 	return next
 }
 
+// IsUrgentChange reports whether next is worth an update of its own. The rest waits for the session's next one, which
+// kv.ProgressInterval bounds. The node keeps to the heartbeat interval that it has last sent.
+func IsUrgentChange(previous, next kv.Flow) bool {
+	if previous.HeartbeatInterval < min(next.HeartbeatInterval, maxBaseInterval) {
+		// Up to that length, the interval also postpones the client's probes.
+		return true
+	}
+	next.HeartbeatInterval, next.Delay = previous.HeartbeatInterval, max(next.Delay, previous.Delay)
+	return next != previous
+}
+
 func holdValue(now time.Time, neededAt *time.Time, previous, next time.Duration) time.Duration {
 	if next >= previous {
 		*neededAt = now

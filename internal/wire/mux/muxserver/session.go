@@ -235,6 +235,11 @@ func (s *session) getChangedFlow() *kv.Flow {
 	return nil
 }
 
+func (s *session) hasUrgentFlow() bool {
+	flow := s.getChangedFlow()
+	return flow != nil && admission.IsUrgentChange(*s.flow.Load(), *flow)
+}
+
 // encodeUpdate adds a changed Flow to update, and charges the account and the window for it. The caller holds
 // sendMutex.
 func (s *session) encodeUpdate(update *kv.Update) mux.Message {
@@ -290,10 +295,10 @@ func (s *session) SendHeartbeat() {
 	}
 }
 
-// queuePendingUpdate puts periodicUpdate or a changed Flow, if any, into the write of the reply that the caller sends
+// queuePendingUpdate puts periodicUpdate or an urgent Flow, if any, into the write of the reply that the caller sends
 // next.
 func (s *session) queuePendingUpdate() {
-	if s.periodicUpdate.Load() == nil && s.getChangedFlow() == nil || !s.sendMutex.TryLock() {
+	if s.periodicUpdate.Load() == nil && !s.hasUrgentFlow() || !s.sendMutex.TryLock() {
 		return
 	}
 	defer s.sendMutex.Unlock()
