@@ -205,7 +205,7 @@ func (m *Machine) applyEffects(change *replication.Change) {
 		m.leases.Delete(change.Revoked)
 	}
 	renewed := kv.RenewRequest{IDs: change.Renewed, RenewalIDs: change.RenewalIDs, SendClocks: change.SendClocks}
-	for i := range renewed.IDs {
+	for i := range m.leases.VisitIDs(renewed.IDs) {
 		m.leases.Renew(renewed.GetRenewal(i))
 	}
 	if change.LeaseClock != 0 {

@@ -76,7 +76,6 @@ func (m *Machine) applyMirroredChange(change *replication.Change) bool {
 	if change.Bump != 0 {
 		m.keys.Bump(change.Bump, change.FirstUncertain)
 	}
-	m.leases.Prefetch(change.Renewed)
 	m.applyEffects(change)
 	return m.keys.GetRevision() == change.Position.Revision && m.getDigest() == change.Digest
 }

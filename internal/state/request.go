@@ -171,12 +171,11 @@ func (m *Machine) renewLeases(request *kv.RenewRequest) *kv.Response {
 		Revision: m.position.Revision, Leases: make([]kv.Lease, len(request.IDs)),
 		LeaseClock: time.Duration(m.leases.GetClock()),
 	}
-	m.leases.Prefetch(request.IDs)
 	renewed := request.IDs
 	if len(request.Owners) > 0 {
 		renewed = slices.Clone(renewed)
 	}
-	for i, id := range request.IDs {
+	for i, id := range m.leases.VisitIDs(request.IDs) {
 		owner := request.GetRenewal(i).Owner
 		stored, isFound := m.findLease(id, owner)
 		response.Leases[i] = kv.Lease{ID: id, TTLSeconds: stored.TTLSeconds, GrantID: stored.GrantID}

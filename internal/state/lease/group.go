@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"github.com/tidwall/btree"
 	"github.com/zeebo/xxh3"
@@ -75,8 +76,19 @@ func (t *Table) findFirstExpired(g *group, cutoff replication.LeaseTime) (kv.Lea
 		if lease.Deadline == first.deadline {
 			return first.id, true
 		}
-		lease.indexedDeadline = lease.Deadline
 		g.byDeadline.PopMin()
-		g.byDeadline.Set(deadlineEntry{lease.Deadline, lease.ID})
+		t.indexLease(g, lease)
 	}
+}
+
+// indexLease adds an entry for lease to g.byDeadline, up to a quarter of its remaining time early. Leases that are
+// renewed together would otherwise all move in one tick. The entry is after the clock, or else at the deadline.
+func (t *Table) indexLease(g *group, lease *record) {
+	const minSpreadDuration, hashMultiplier, fractionBits = replication.LeaseTime(time.Second), 0x9e3779b97f4a7c15, 10
+	lease.indexedDeadline = lease.Deadline
+	if remaining := lease.Deadline - t.clock; remaining > minSpreadDuration {
+		fraction := replication.LeaseTime(uint64(lease.ID) * hashMultiplier >> (64 - fractionBits))
+		lease.indexedDeadline -= remaining / 4 >> fractionBits * fraction
+	}
+	g.byDeadline.Set(deadlineEntry{lease.indexedDeadline, lease.ID})
 }

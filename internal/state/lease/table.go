@@ -7,6 +7,7 @@ package lease
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 	"sync"
@@ -100,8 +101,19 @@ func (t *Table) Get(id kv.LeaseID) (replication.Lease, bool) {
 	return stored.Lease, found
 }
 
-// Prefetch brings the leases with ids into the cache.
-func (t *Table) Prefetch(ids []kv.LeaseID) { t.byID.Prefetch(ids) }
+// VisitIDs yields each of ids with its index, once that lease is in the cache.
+func (t *Table) VisitIDs(ids []kv.LeaseID) iter.Seq2[int, kv.LeaseID] {
+	return func(yield func(int, kv.LeaseID) bool) {
+		for index, id := range ids {
+			if index%pagedmap.PrefetchLength == 0 {
+				t.byID.Prefetch(ids[index:])
+			}
+			if !yield(index, id) {
+				return
+			}
+		}
+	}
+}
 
 // Contains reports whether a lease with id exists.
 func (t *Table) Contains(id kv.LeaseID) bool {
@@ -138,11 +150,12 @@ func (t *Table) extendDeadline(lease *record, deadline replication.LeaseTime) {
 // Put adds or replaces a lease.
 func (t *Table) Put(lease replication.Lease) {
 	t.Delete(lease.ID)
-	t.byID.Set(lease.ID, record{Lease: lease, indexedDeadline: lease.Deadline})
+	stored, _ := t.byID.GetOrAdd(lease.ID)
+	stored.Lease = lease
 	if t.groups[lease.Group] == nil {
 		t.groups[lease.Group] = newGroup(lease.Group)
 	}
-	t.groups[lease.Group].byDeadline.Set(deadlineEntry{lease.Deadline, lease.ID})
+	t.indexLease(t.groups[lease.Group], stored)
 	t.digest += hashLease(lease)
 	t.countTTL(lease.TTLSeconds, 1)
 }

@@ -8,7 +8,10 @@ import (
 	"slices"
 )
 
-const pageLength, prefetchLength = 64, 32
+const pageLength = 64
+
+// PrefetchLength is the most keys that Prefetch loads.
+const PrefetchLength = 32
 
 // page is immutable once its generation is older than the map's.
 type page[V any] struct {
@@ -46,20 +49,21 @@ func (m *Map[K, V]) GetWritable(key K) *V {
 	return &m.getWritablePage(slot).values[slot%pageLength]
 }
 
-// Prefetch brings the values of keys into the cache. It has no other effect. No load of one pass depends on another,
-// so their cache misses overlap.
+// Prefetch brings the values of the first PrefetchLength keys into the cache. It has no other effect. No load of one
+// pass depends on another, so their cache misses overlap.
 func (m *Map[K, V]) Prefetch(keys []K) {
-	var slots [prefetchLength]uint32
-	for ; len(keys) > 1 && len(m.pages) > 0; keys = keys[min(len(keys), prefetchLength):] {
-		count := min(len(keys), prefetchLength)
-		for index, key := range keys[:count] {
-			slots[index] = m.slots[key]
-		}
-		for _, slot := range slots[:count] {
-			current := m.pages[slot/pageLength]
-			runtime.KeepAlive(current.generation)
-			runtime.KeepAlive(current.values[slot%pageLength])
-		}
+	if len(keys) < 2 || len(m.pages) == 0 {
+		return
+	}
+	var storage [PrefetchLength]uint32
+	slots := storage[:min(len(keys), PrefetchLength)]
+	for index := range slots {
+		slots[index] = m.slots[keys[index]]
+	}
+	for _, slot := range slots {
+		current := m.pages[slot/pageLength]
+		runtime.KeepAlive(current.generation)
+		runtime.KeepAlive(current.values[slot%pageLength])
 	}
 }
 
