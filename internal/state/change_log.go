@@ -47,9 +47,9 @@ type segmentEntry struct {
 
 // add encodes change, and clears the fields of it that a segment holds otherwise.
 func (l *changeLog) add(change *replication.Change) {
-	// A change of more than this may make append copy the open segment.
-	const minSpareBytes = 1 << 10
-	open := &l.open
+	// A change of more than minSpareBytes may make append copy the open segment.
+	const maxRenewalBytes = 40
+	open, minSpareBytes := &l.open, 1<<10+maxRenewalBytes*len(change.Renewed)
 	if len(open.entries) == cap(open.entries) || cap(open.encoded)-len(open.encoded) < minSpareBytes ||
 		len(open.encoded) >= segmentEncodedBytes {
 		if len(open.entries) > 0 {
@@ -60,7 +60,7 @@ func (l *changeLog) add(change *replication.Change) {
 			open.entries = make([]segmentEntry, 0, segmentEntryCount)
 		}
 		if cap(open.encoded) < minSpareBytes {
-			open.encoded = make([]byte, 0, segmentEncodedBytes)
+			open.encoded = make([]byte, 0, max(segmentEncodedBytes, minSpareBytes))
 		}
 	}
 	l.last = change.Position.Sequence

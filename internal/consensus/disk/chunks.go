@@ -31,16 +31,31 @@ var rootNamePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,127}$`)
 // WriteChunk stores data, and gives the caller one reference to the chunk. It waits
 // as long as necessary to keep the log syncs of all users of the device fast.
 func (s *Store) WriteChunk(ctx context.Context, data []byte) (ChunkID, error) {
-	if len(data) > MaxChunkBytes {
-		return 0, fmt.Errorf("chunk of %d bytes exceeds the limit of %d", len(data), MaxChunkBytes)
-	}
-	if err := s.pacer.acquireToken(ctx, len(data)); err != nil {
-		return 0, err
+	id, _, err := s.writeFrame(ctx, func(frame []byte) []byte { return append(frame, data...) })
+	return id, err
+}
+
+// WriteMessage is WriteChunk for the encoding of *pointerToStruct, whose size it also returns. It spares a copy.
+func (s *Store) WriteMessage(ctx context.Context, pointerToStruct any) (id ChunkID, byteCount int, err error) {
+	return s.writeFrame(ctx, func(frame []byte) []byte { return s.backend.Format.Append(frame, pointerToStruct) })
+}
+
+func (s *Store) writeFrame(ctx context.Context, appendData func([]byte) []byte) (id ChunkID, byteCount int, err error) {
+	var frame []byte
+	// The token guards s.chunkBuffer.
+	if err := s.pacer.acquireToken(ctx, func() int {
+		frame = appendData(s.backend.startFrame(s.chunkBuffer))
+		byteCount = len(frame) - s.backend.Framing.GetHeaderSize()
+		return byteCount
+	}); err != nil {
+		return 0, 0, err
 	}
 	defer s.pacer.releaseToken()
-	id := s.references.allocateChunk()
-	s.references.setSize(id, len(data))
-	frame := append(s.backend.startFrame(s.chunkBuffer), data...)
+	if byteCount > MaxChunkBytes {
+		return 0, 0, fmt.Errorf("chunk of %d bytes exceeds the limit of %d", byteCount, MaxChunkBytes)
+	}
+	id = s.references.allocateChunk()
+	s.references.setSize(id, byteCount)
 	s.backend.Framing.SealFrame(frame, uint64(id))
 	if cap(frame) <= maxRetainedBufferBytes {
 		s.chunkBuffer = frame
@@ -52,13 +67,13 @@ func (s *Store) WriteChunk(ctx context.Context, data []byte) (ChunkID, error) {
 		if IsFullError(err) {
 			s.space.refusalTime.Store(new(time.Now()))
 		}
-		return 0, fmt.Errorf("write chunk %d of %d bytes: %w", id, len(data), err)
+		return 0, 0, fmt.Errorf("write chunk %d of %d bytes: %w", id, byteCount, err)
 	}
-	s.pacer.observeChunkWrite(start, len(data))
+	s.pacer.observeChunkWrite(start, byteCount)
 	if id%deletionBatchSize == 0 {
 		wakeup.SendSignal(s.deletionDue)
 	}
-	return id, nil
+	return id, byteCount, nil
 }
 
 // ReadChunk returns the contents of a chunk, which the caller may keep.
@@ -187,7 +202,7 @@ func (s *Store) deleteChunks(ids []ChunkID) error {
 }
 
 func (s *Store) runDeletion(ctx context.Context, deletion func() error) error {
-	if err := s.pacer.acquireToken(ctx, deletionCostBytes); err != nil {
+	if err := s.pacer.acquireToken(ctx, func() int { return deletionCostBytes }); err != nil {
 		return err
 	}
 	defer s.pacer.releaseToken()

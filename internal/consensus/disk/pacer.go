@@ -23,8 +23,9 @@ func newPacer() *pacer {
 	return &pacer{token: make(chan struct{}, 1), origin: time.Now(), controller: newRateController()}
 }
 
-// acquireToken waits until an operation of costBytes may start. On success the caller calls releaseToken.
-func (p *pacer) acquireToken(ctx context.Context, costBytes int) error {
+// acquireToken waits until an operation may start, and holds the token during getCostBytes. On success the caller
+// calls releaseToken.
+func (p *pacer) acquireToken(ctx context.Context, getCostBytes func() int) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -33,6 +34,7 @@ func (p *pacer) acquireToken(ctx context.Context, costBytes int) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+	costBytes := getCostBytes()
 	if p.suspensionCount.Load() > 0 {
 		return nil
 	}

@@ -2,7 +2,6 @@ package mvcc
 
 import (
 	"cmp"
-	"math/big"
 	"slices"
 	"unsafe"
 
@@ -28,7 +27,7 @@ type slab struct {
 	lastPosition logPosition
 	// deadWords counts the records to which no slot refers. deadBits has bit offset/headerWords set for each.
 	deadWords int
-	deadBits  big.Int
+	deadBits  []uint64
 }
 
 func countWords(byteCount int) int { return (byteCount + wordSize - 1) / wordSize }
@@ -42,11 +41,17 @@ func (s *slab) reserveWords(wordCount int, position logPosition) *record {
 	return r
 }
 
+// isDead reports whether markDead has been called for the record at offset, in words.
+func (s *slab) isDead(offset int) bool {
+	bit := offset / headerWords
+	return s.deadBits != nil && s.deadBits[bit/64]>>(bit%64)&1 == 1
+}
+
 // visitRetained calls visit with each record that is not dead.
 func (s *slab) visitRetained(visit func(*record)) {
 	for offset := 0; offset < s.usedWords; {
 		r := (*record)(unsafe.Pointer(&s.words[offset]))
-		if s.deadBits.Bit(offset/headerWords) == 0 {
+		if !s.isDead(offset) {
 			visit(r)
 		}
 		offset += r.getWordCount()
@@ -130,7 +135,11 @@ func (t *slabTable) markDead(r *record) {
 	following, _ := slices.BinarySearch(t.addresses, address+1)
 	s := t.slabs[following-1]
 	s.deadWords += r.getWordCount()
-	s.deadBits.SetBit(&s.deadBits, int(address-s.getAddress())/headerSize, 1)
+	if s.deadBits == nil {
+		s.deadBits = make([]uint64, len(s.words)/headerWords/64+1)
+	}
+	bit := int(address-s.getAddress()) / headerSize
+	s.deadBits[bit/64] |= 1 << (bit % 64)
 }
 
 // removeSparse removes and returns the slabs without a live record, and the sparsest of the others

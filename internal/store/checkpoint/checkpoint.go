@@ -67,7 +67,6 @@ type Writer struct {
 	store    *disk.Store
 	manifest manifest
 	chunkIDs []disk.ChunkID
-	buffer   []byte
 }
 
 // NewWriter starts an image whose base is at header.HistoryLowerBound.
@@ -82,12 +81,11 @@ func (w *Writer) Write(ctx context.Context, section uint8, chunk replication.Chu
 		len(chunk.Changes) == 0 {
 		return 0, nil
 	}
-	w.buffer = w.store.Format().Append(w.buffer[:0], &chunk)
-	id, err := w.store.WriteChunk(ctx, w.buffer)
+	id, byteCount, err := w.store.WriteMessage(ctx, &chunk)
 	if err != nil {
 		return 0, err
 	}
-	info := chunkInfo{Section: section, ByteCount: int64(len(w.buffer))}
+	info := chunkInfo{Section: section, ByteCount: int64(byteCount)}
 	if len(chunk.History) > 0 {
 		info.LastRevision = chunk.History[len(chunk.History)-1].KV.ModRevision
 	}
