@@ -6,9 +6,10 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/gcpace"
 	"github.com/zorvanne/cutover/internal/cli"
+	"github.com/zorvanne/cutover/internal/network/security"
 )
 
 func main() {
-	go gcpace.Run()
+	go gcpace.Run(security.GetHandshakeCount)
 	os.Exit(cli.Main(os.Args[1:]))
 }

@@ -25,6 +25,10 @@ const (
 	// Below idleBytesPerSecond of allocation and idleGoroutineCount, a cycle is short and has few requests to delay.
 	// The wait then does not apply, and idleHeapBytes replaces minHeapBytes. See journal/fleet.md.
 	idleBytesPerSecond, idleGoroutineCount, idleHeapBytes = 4 << 20, 1000, 16 << 20
+	// From herdHandshakeCount handshakes in one pollInterval until herdDuration later, the garbage may reach its
+	// highest limit. The clients of a failed server allocate a third of that, so most processes would otherwise collect
+	// while they need all their CPU time. See journal/failover-at-peak.md.
+	herdHandshakeCount, herdDuration = 16, 2 * time.Second
 )
 
 // assistCredit stops goroutines from having to assist the collector. In each cycle, a
@@ -39,15 +43,18 @@ var assistCredit struct {
 
 // Run starts the process's collections for the rest of its life. The runtime counts
 // assistCredit as live, so its own trigger is far above this one and only a backstop.
-func Run() {
+// getHandshakeCount returns the process's total of TLS handshakes.
+func Run(getHandshakeCount func() int64) {
 	assistCredit.pointer = new(byte)
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	share, collectedAt := drawShare(), time.Now()
-	for range time.Tick(pollInterval) {
+	var herd herdDetector
+	for now := range time.Tick(pollInterval) {
 		metrics.Read(samples)
 		liveBytes, allocatedBytes := float64(samples[0].Value.Uint64()), float64(samples[1].Value.Uint64())
 		garbageBytes, elapsed := allocatedBytes-liveBytes, time.Since(collectedAt)
-		if garbageBytes > getGarbageLimit(liveBytes, share, elapsed) ||
+		limitBytes := herd.raiseLimit(now, getHandshakeCount(), liveBytes, getGarbageLimit(liveBytes, share, elapsed))
+		if garbageBytes > limitBytes ||
 			isIdleCollectionDue(liveBytes, garbageBytes, share, elapsed, runtime.NumGoroutine()) {
 			collect()
 			share, collectedAt = drawShare(), time.Now()
@@ -62,6 +69,24 @@ func getGarbageLimit(liveBytes, share float64, elapsed time.Duration) float64 {
 		minBytes = burstBytes
 	}
 	return share * max(minBytes, min(liveBytes, largeHeapBytes+largeHeapShare*(liveBytes-largeHeapBytes)))
+}
+
+// herdDetector follows the rate of handshakes.
+type herdDetector struct {
+	handshakeCount int64
+	endsAt         time.Time
+}
+
+// raiseLimit is called in each pollInterval. It returns limitBytes, or the highest limit during a herd.
+func (d *herdDetector) raiseLimit(now time.Time, handshakeCount int64, liveBytes, limitBytes float64) float64 {
+	if handshakeCount-d.handshakeCount >= herdHandshakeCount {
+		d.endsAt = now.Add(herdDuration)
+	}
+	d.handshakeCount = handshakeCount
+	if now.Before(d.endsAt) {
+		return getGarbageLimit(liveBytes, maxGarbageShare, 0)
+	}
+	return limitBytes
 }
 
 // isIdleCollectionDue reports whether garbageBytes, allocated in elapsed, start a collection before getGarbageLimit

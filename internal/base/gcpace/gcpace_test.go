@@ -44,3 +44,24 @@ func TestIdleCollection(t *testing.T) {
 		}
 	}
 }
+
+func TestHerdOfHandshakesPostponesACollection(t *testing.T) {
+	const liveBytes, limitBytes, highestBytes = 400 << 20, 200 << 20, maxGarbageShare * burstBytes
+	var herd herdDetector
+	for _, test := range []struct {
+		elapsed        time.Duration
+		handshakeCount int64
+		expectedBytes  float64
+	}{
+		{0, herdHandshakeCount - 1, limitBytes},
+		{pollInterval, 2*herdHandshakeCount - 2, limitBytes},
+		{2 * pollInterval, 3 * herdHandshakeCount, highestBytes},
+		{pollInterval + herdDuration, 3 * herdHandshakeCount, highestBytes},
+		{2*pollInterval + herdDuration, 3 * herdHandshakeCount, limitBytes},
+	} {
+		actual := herd.raiseLimit(time.Unix(1000, 0).Add(test.elapsed), test.handshakeCount, liveBytes, limitBytes)
+		if actual != test.expectedBytes {
+			t.Errorf("%+v: the limit is %v bytes", test, actual)
+		}
+	}
+}

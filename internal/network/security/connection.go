@@ -24,6 +24,11 @@ const (
 
 var outputPool = sync.Pool{New: func() any { return new([]byte) }}
 
+var handshakeCount atomic.Int64
+
+// GetHandshakeCount returns how many handshakes this process has begun, as either end.
+func GetHandshakeCount() int64 { return handshakeCount.Load() }
+
 // recordSocket is the connection under crypto/tls. After the handshake its Write only
 // collects records, so that encrypting never blocks and a batch takes one system call.
 type recordSocket struct {
@@ -145,6 +150,7 @@ func (c *connection) completeHandshake(ctx context.Context) error {
 func (c *connection) runHandshake(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
+	handshakeCount.Add(1)
 	c.own.reloadIfDue()
 	slot := &handshakeSlot{ctx: ctx, limiter: c.limiter}
 	defer slot.release()
