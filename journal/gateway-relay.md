@@ -91,3 +91,16 @@ would need a TLS handshake just as the cluster recovers. So it keeps them, and s
 A gateway adds a hop, so it helps only if it brings its own cores. The planned load without a migration, at scale 0.2 in plaintext, saturated two cores for the servers and one for the generators.
 Two runs with two gateways had longest writes of 14.6 and 15.4 s, and one direct run 5.1 s. None broke an invariant. In the run that we sampled, the queues of the gateway and the node were empty,
 and the generators were 3 s late with thousands of unread sockets. We did not find why they fall further behind than with direct sessions: unsaturated, they use the same CPU.
+
+## Writes from the read loop
+
+At the planned load with TLS the gateways took 6.3 cores. System calls were 2.2 of them, and the rest was mostly cache misses along each client's objects, of which the relay's own had about 1.1.
+One gateway with 8,000 clients switched between two variants every second, for 20 s, so that both met the same machine. At most 0.1 cores were stolen.
+
+| Variant | Gateway's cores: without; with | Verdict |
+|---|---|---|
+| A link's read loop writes every message itself | 1.245; 1.137 | A burst would use one processor for each link, and delay its pongs. |
+| **It writes 16 in each millisecond, and workers write the rest** | 1.281; 1.193 | Chosen. |
+| Links write every 2 ms, not 1 | 1.214; 1.159, and the nodes 2.71; 2.62 | Rejected: it adds 1 ms to every request, also at a site with spare CPU. |
+
+A client behind a healthy gateway now also [skips its router's steps](steady-clients.md), which had been 0.7 of the generators' 8 cores. That was not measured apart.

@@ -53,3 +53,18 @@ while a third case and a linter shared those cores and the generator ran 0.5 s l
 | partition | 895 ms | 1,431 ms |
 | cut off from the nodes only | 898 ms | 1,767 ms |
 | pause | 947 ms | 2,467 ms |
+
+## A second look
+
+One traced run through the first promote, with 1.9 cores withheld on average, had these longest writes. It followed the fixes of [the seed's start](stale-notices.md), [the standby dials](standby-connections.md#descriptors)
+and [the relay](gateway-relay.md#writes-from-the-read-loop), and did not run the checker. The gateways took about 5.1 cores, against 6.3.
+
+| Step | Longest write, ms | What coincided with it |
+|---|---|---|
+| Before the migration | 71 | Standby dials. |
+| Start of the seed | 145 | Each client gets the topology and two notices. |
+| End of the seed | 156 | All target nodes write checkpoints. |
+| Move | 286, and otherwise 106 | [One generator's threads shared a CPU](failover-at-peak.md#what-stands-in-the-way). |
+| Promote and sync mode | 42 | |
+
+No step has a burst that is the gateways' own. Writes take 25 to 40 ms while nine cores are idle, and 100 ms or more with seven, so the target of 50 ms needs about three cores less or gateways on other machines.

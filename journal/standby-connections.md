@@ -72,3 +72,18 @@ The product grew by about 380 lines with this, the input lag's meter and the [wr
 ## Two tests that had been loosened
 
 Watches again leave a one-way connection 1 s after the unanswered ping, together with the requests, so `isOverdue` is gone. `TestPauseOfTheClientIsNotIdleTime` has its former text: the router's simulation now runs the product's `inputlag.Meter`.
+
+## Descriptors
+
+At the planned load, a stopped gateway's clients dialed 7,000 times and activated only 2,900 standby connections. I first blamed the pace of the standby dials. The cause was the limit of 20,000 descriptors:
+three quarters of it left each of four gateways 3,850 standby connections for 10,000 clients. The other clients asked every gateway in turn, and each refusal follows a handshake. A run of 40 s had 90,000 standby dials,
+up to 3,000 a second, and writes took up to 380 ms meanwhile. In a failover each new connection also evicted a standby, a third of which were about to be used.
+
+| Change | Effect |
+|---|---|
+| Standby connections may fill 15/16 of the limit | 73% of the clients have one, against 38%. |
+| They are evicted only from 31/32 on, and a full listener replaces them before a handshake | A failover evicts few, and they still keep no client out. |
+| After one refusal a client waits 20 to 60 s, instead of asking the others within 17 s each | About 300 standby dials a second remain in the first minute. |
+| No standby dial while the client's process is behind its input | Not measured apart. |
+
+A flag in the gateway's state would spare the refused handshakes too, but would flap at the threshold. [The results](failover-at-peak.md#results) are those of all four changes.
