@@ -147,6 +147,12 @@ Its controllers had finished about one round a second, against about 20 in a run
 
 CI now runs 4 at a time. A starting gateway also [held calls](bugs/bug-etcd-gateway-accepts-before-it-serves.md) for at least 300 ms.
 
+## The imitated bulk write
+
+`TestBulkWriteCountsAsProgressOnBothClusters` stopped each source node's applier at whichever entry it had reached. A node that stopped one entry before the other two was lagging a second later, and rightly stopped serving.
+A real bulk write holds every node at the same entry, and the test now does too. With 24 processes on 10 cores under the race detector, failures fell from 26 of 144 runs to none; 36 of the former runs delayed the stops by up to 60 ms.
+It still fails if `Health.Check` ignores `BulkAge`.
+
 ## The duration of CI
 
 A run took 22 to 23 minutes on 32 cores. Running more packages at once is what made tests fail above, so no timing-sensitive test got fewer cores.

@@ -64,11 +64,14 @@ func TestBulkWriteCountsAsProgressOnBothClusters(t *testing.T) {
 
 	var isHung atomic.Bool
 	var tasks []func(context.Context) error
+	var blocked []*store.Node
 	for _, node := range s.source.nodes {
+		blocked = append(blocked, node.Node)
 		tasks = append(tasks, func(ctx context.Context) error {
-			return node.BlockApply(ctx, func() bool { return !isHung.Load() })
+			return node.ExamineKeys(ctx, func() bool { return !isHung.Load() })
 		})
 	}
+	t.Cleanup(store.BlockApply(blocked))
 	startTasks(t, append(tasks, func(ctx context.Context) error {
 		_, err := s.target.nodes[0].Do(ctx, newPut("key", "blocked"))
 		return err
