@@ -49,7 +49,7 @@ Longest write in seconds, with the cores that the host withheld on average. The 
 | Leader, direct, in the seed | | **3.24** (7.4); **2.41** (2.7), with all keys | the postponed collections |
 | Leader, direct, in sync mode | | **2.56** (2.7), with all keys | the same |
 | Leader, through gateways | 1.22 (0.7) | 0.73 (1.9) in sync mode; 1.21 (1.7) in the seed | |
-| Gateway | over 5.4 (0.7) | 1.49 (1.9) in sync mode | the last two changes |
+| Gateway | over 5.4 (0.7) | 1.49 (1.9) in sync mode | the last two changes, and the postponed collections |
 | Gateway, 3 s after the leader, in the seed | | **2.67** (1.7) | the postponed collections |
 
 In the last row the nodes still announced the election's delay, which doubled the time of detection to 1.2 s.

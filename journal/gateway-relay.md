@@ -103,4 +103,4 @@ One gateway with 8,000 clients switched between two variants every second, for 2
 | **It writes 16 in each millisecond, and workers write the rest** | 1.281; 1.193 | Chosen. |
 | Links write every 2 ms, not 1 | 1.214; 1.159, and the nodes 2.71; 2.62 | Rejected: it adds 1 ms to every request, also at a site with spare CPU. |
 
-A client behind a healthy gateway now also [skips its router's steps](steady-clients.md), which had been 0.7 of the generators' 8 cores. That was not measured apart.
+A client behind a healthy gateway now also skips its router's steps, which had been 0.7 of the generators' 8 cores. That was not measured apart.
