@@ -219,7 +219,7 @@ func TestLateStandbyIsAdoptedAfterTwiceItsLateness(t *testing.T) {
 		m := startGatewayClient(t, seed, 3, false)
 		standby := m.getStandby()
 		m.gateways[m.getActiveGateway()].isPaused, m.gateways[standby].isPaused = true, true
-		m.runUntil(time.Second, "the standby is activated", func() bool { return m.router.gateways.standby.ready == nil })
+		m.runUntil(time.Second, "it is activated", func() bool { return m.router.gateways.standby.ready == nil })
 		m.runFor(normalDelay + lateness - tickInterval)
 		m.gateways[standby].isPaused = false
 		elapsed := m.runUntil(time.Second, "it is adopted", func() bool { return m.getActiveGateway() == standby })
