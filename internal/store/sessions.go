@@ -24,7 +24,7 @@ const (
 	// sweepInterval is how often the sessions are checked for those timeouts.
 	sweepInterval = 500 * time.Millisecond
 	// wakesPerCheck spreads the news of a migration or of a node that has become usable, which goes to every client of
-	// the site. It stays below the rate of the planned load's progress timers. A client that needs the news sooner probes.
+	// the site. It stays below the rate of the progress timers. A client that needs the news sooner probes.
 	wakesPerCheck = 25
 	// recentRequestAge exceeds the time from a fault that blocks a request until the node stops serving.
 	recentRequestAge = 5 * time.Second

@@ -53,7 +53,7 @@ type Health struct {
 	contactAt, confirmStartedAt time.Time
 	leaderSeenAt                time.Time
 	lag                         lagTracker
-	// backlogEnd is the leading cluster's sequence at the first of the consecutive checks for which sharesStream is true.
+	// backlogEnd is the leading cluster's sequence at the check in which sharesStream became true.
 	// The lag does not show the age of the changes up to it, such as those that were made during a seed.
 	backlogEnd   replication.Sequence
 	sharesStream bool
