@@ -21,6 +21,8 @@ unencoded, because every published view matches acknowledgements against them. O
 A page reads its events with one scan of the history. The history always has them, because trimming stops at the acknowledged revision; loading a checkpoint relied on that before.
 A change that omits its events ends a scan, since its revision may hold a million.
 
+Changes are now [encoded as they are made](apply-second-pass.md#changes), so the second option has replaced the last.
+
 ## Checkpoints
 
 The manifest now records the sequences in each chunk of changes. A checkpoint reuses every chunk that is still wholly retained, and rewrites the remainder of the one that an acknowledgement has cut.
