@@ -81,7 +81,7 @@ func declareDestroyed(ctx context.Context, members []groupMember, names []string
 	var group errgroup.Group
 	var waiterNames []string
 	for index, view := range views {
-		if len(view.wait.MissingMembers) == 0 {
+		if !view.isWaiting() {
 			continue
 		}
 		waiterNames = append(waiterNames, view.name)
@@ -100,7 +100,8 @@ func declareDestroyed(ctx context.Context, members []groupMember, names []string
 }
 
 // waitForDecidedViews returns views that agree with the loss of names, once every member that answers knows whether it
-// waits for another. A node that has just started does not, until its first poll has ended.
+// waits for another. A node that has just started does not, until its first poll has ended. One that has joined and
+// needs a waiting member for a quorum reports the same view, so the timeout is an error only if no member waits.
 func waitForDecidedViews(ctx context.Context, members []groupMember, names []string) ([]memberView, error) {
 	for deadline := time.Now().Add(declarationTimeout); ; {
 		views, err := collectMemberViews(ctx, members)
@@ -108,10 +109,11 @@ func waitForDecidedViews(ctx context.Context, members []groupMember, names []str
 			err = cmp.Or(err, view.checkDeclaration(names))
 		}
 		index := slices.IndexFunc(views, memberView.isUndecided)
-		if err != nil || index < 0 {
+		isExpired := time.Now().After(deadline)
+		if err != nil || index < 0 || isExpired && slices.ContainsFunc(views, memberView.isWaiting) {
 			return views, err
 		}
-		if time.Now().After(deadline) || !wakeup.Sleep(ctx, memberViewInterval) {
+		if isExpired || !wakeup.Sleep(ctx, memberViewInterval) {
 			return nil, fmt.Errorf("%s has not joined, but names no missing member; check cutover status",
 				views[index].name)
 		}

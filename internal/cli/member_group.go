@@ -34,9 +34,12 @@ type memberView struct {
 	isStarting bool
 }
 
+// isWaiting reports whether the member waits for a missing one.
+func (v memberView) isWaiting() bool { return len(v.wait.MissingMembers) > 0 }
+
 // isUndecided reports whether the member has yet to learn whether it must wait for another.
 func (v memberView) isUndecided() bool {
-	return v.isStarting && len(v.wait.MissingMembers) == 0 && !v.wait.NeedsRestore
+	return v.isStarting && !v.isWaiting() && !v.wait.NeedsRestore
 }
 
 type nodeMember struct {

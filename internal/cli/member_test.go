@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
@@ -70,6 +71,27 @@ func TestDeclareDestroyedWaitsForTheFirstPollOfAStartingMember(t *testing.T) {
 	if err != nil || !slices.Equal(member.declared, []string{"n3"}) {
 		t.Errorf("the result is %q and %v, and the declared members are %q, expected n3", message, err, member.declared)
 	}
+}
+
+// leaderlessMember has joined, and so names no missing member, but has no quorum.
+type leaderlessMember struct{ startingMember }
+
+func (*leaderlessMember) getView(context.Context) (memberView, error) {
+	return memberView{name: "n2", isStarting: true}, nil
+}
+
+func TestDeclareDestroyedReachesAWaitingMemberBesideALeaderlessOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		waiting, leaderless, names := &startingMember{}, &leaderlessMember{}, []string{"n3"}
+		message, err := declareDestroyed(t.Context(), []groupMember{waiting, leaderless}, names)
+		if err != nil || !slices.Equal(waiting.declared, names) {
+			t.Errorf("the result is %q and %v, and the declared members are %q, expected n3", message, err,
+				waiting.declared)
+		}
+		if message, err := declareDestroyed(t.Context(), []groupMember{leaderless}, names); err == nil {
+			t.Errorf("without a waiting member the result is %q, expected an error", message)
+		}
+	})
 }
 
 func TestStatusNamesTheRestoreForCopiedDirectories(t *testing.T) {

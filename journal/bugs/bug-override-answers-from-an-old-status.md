@@ -8,6 +8,6 @@
 
 **Fix.** Repeating the override in the test was withdrawn, because it hides the product's fault. A step that has had no effect now ends only once every recent status of both clusters was requested after the step began. That takes one poll, or up to 500 ms if a node has just stopped answering, and delays no effect. A probe of the primary was rejected: each step would have to judge the probed status a second time, and those of the standby would stay outdated.
 
-**The same symptom elsewhere.** `member declare-destroyed` reported "no member waits" while the nodes' first poll of the missing member had yet to time out. It now asks again while a member is recovering without a leader and names no missing member, and is refused after 8 s.
+**The same symptom elsewhere.** `member declare-destroyed` reported "no member waits" while the nodes' first poll of the missing member had yet to time out. It now asks again while a member is recovering without a leader and names no missing member, and after 8 s is refused [unless another member waits](bug-declaration-refused-beside-a-leaderless-member.md).
 
 **Tests.** `TestOverrideIgnoresAStatusFromBeforeARestore`, `TestStepIsNotAlreadyDoneOnAStatusThatWasRequestedBeforeIt` and `TestDeclareDestroyedWaitsForTheFirstPollOfAStartingMember`.
