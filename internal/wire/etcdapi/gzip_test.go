@@ -1,8 +1,11 @@
 package etcdapi_test
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"strings"
+	"sync"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,9 +19,34 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
+// cachingCompressor compresses a repeated message once. Under the race detector, resetting a gzip.Writer takes
+// milliseconds.
+type cachingCompressor struct {
+	grpc.Compressor //nolint:staticcheck // See connectWithGzip.
+
+	mutex      sync.Mutex
+	message    []byte
+	compressed bytes.Buffer
+}
+
+func (c *cachingCompressor) Do(output io.Writer, message []byte) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.compressed.Len() == 0 || !bytes.Equal(message, c.message) {
+		c.message = bytes.Clone(message)
+		c.compressed.Reset()
+		if err := c.Compressor.Do(&c.compressed, message); err != nil {
+			return err
+		}
+	}
+	_, err := output.Write(c.compressed.Bytes())
+	return err
+}
+
 // connectWithGzip does not import grpc-go's package gzip, which would register a decompressor for the server too.
 func connectWithGzip(t *testing.T, address string) *grpc.ClientConn {
-	return connectRaw(t, address, grpc.WithCompressor(grpc.NewGZIPCompressor())) //nolint:staticcheck // See above.
+	//nolint:staticcheck // See above.
+	return connectRaw(t, address, grpc.WithCompressor(&cachingCompressor{Compressor: grpc.NewGZIPCompressor()}))
 }
 
 func TestGzipRequestIsServedUpToTheDecompressedLimit(t *testing.T) {
