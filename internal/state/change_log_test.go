@@ -2,16 +2,20 @@ package state_test
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state"
+	"github.com/zorvanne/cutover/internal/state/dedup"
+	"github.com/zorvanne/cutover/internal/state/mvcc"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -33,6 +37,59 @@ func (s *testSite) newRandomCommand(random *rand.Rand) state.Command {
 	return s.newPut(key, strings.Repeat("v", random.IntN(1000)))
 }
 
+// keyModel holds the current keys, and derives changes without the change log or the history.
+type keyModel map[string]kv.KeyValue
+
+// applyOp returns the events of an op of newRandomCommand.
+func (m keyModel) applyOp(op *kv.Op, revision kv.Revision) (events []kv.Event) {
+	switch {
+	case op.Put != nil:
+		previous := m[string(op.Put.Key)]
+		m[string(op.Put.Key)] = kv.KeyValue{
+			Key: op.Put.Key, Value: op.Put.Value, CreateRevision: cmp.Or(previous.CreateRevision, revision),
+			ModRevision: revision, Version: previous.Version + 1,
+		}
+		return []kv.Event{{Type: kv.EventPut, KV: m[string(op.Put.Key)]}}
+	case op.Delete != nil:
+		for key, pair := range m {
+			if op.Delete.Keys.Contains(pair.Key) {
+				delete(m, key)
+				events = append(events,
+					kv.Event{Type: kv.EventDelete, KV: kv.KeyValue{Key: pair.Key, ModRevision: revision}})
+			}
+		}
+		slices.SortFunc(events, func(a, b kv.Event) int { return bytes.Compare(a.KV.Key, b.KV.Key) })
+	case op.Txn != nil:
+		for index := range op.Txn.Then {
+			events = append(events, m.applyOp(&op.Txn.Then[index], revision)...)
+		}
+	}
+	return events
+}
+
+// applyRequest returns the change with which a primary has answered request with response, and reached v.
+func (m keyModel) applyRequest(request *kv.Request, response *kv.Response, v *state.View) *replication.Change {
+	change := &replication.Change{
+		Position: v.Position, Digest: v.Digest, Epoch: v.Control.Configuration.Epoch,
+		Branch: v.Control.Lineage.GetCurrent().ID,
+	}
+	if request.Renew != nil {
+		change.Renewed = request.Renew.IDs
+		return change
+	}
+	change.Events, change.Reply = m.applyOp(&request.Op, v.Position.Revision), &replication.Reply{
+		ID: request.ID, OldestPending: request.OldestPending, Response: response, Sequence: v.Position.Sequence,
+	}
+	effectBytes := dedup.GetResultCost(&response.Result)
+	for index := range change.Events {
+		effectBytes += mvcc.GetEventSize(&change.Events[index])
+	}
+	if effectBytes > request.GetSize()+replication.MaxAmplificationBytes {
+		change.Events, change.OmitsEvents, change.Operation, change.Reply.Response = nil, true, &request.Op, nil
+	}
+	return change
+}
+
 func TestLongBacklogIsMirroredAsEachChangeWasMade(t *testing.T) {
 	s, random := newLargeSite(t, math.MaxInt64), rand.New(rand.NewPCG(1, 2))
 	readPage := func(after replication.Sequence, maxBytes int) *replication.ChangeBatch {
@@ -41,11 +98,17 @@ func TestLongBacklogIsMirroredAsEachChangeWasMade(t *testing.T) {
 		return batch
 	}
 	made, retainedBytes, omittingCount := map[replication.Sequence][]byte{}, map[replication.Sequence]int64{}, 0
+	model := keyModel{}
 	for range 30_000 {
-		s.source.requireApply(s.newRandomCommand(random))
+		command := s.newRandomCommand(random)
+		response := s.source.requireApply(command).Response
 		v := s.source.getView()
-		change := &readPage(v.Position.Sequence-1, 1).Changes[0]
+		change := model.applyRequest(command.Request, response, v)
 		made[v.Position.Sequence], retainedBytes[v.Position.Sequence] = codec.V1.Marshal(change), v.RetainedBytes
+		if latest := &readPage(v.Position.Sequence-1, 1).Changes[0]; !bytes.Equal(codec.V1.Marshal(latest),
+			made[v.Position.Sequence]) {
+			t.Fatalf("the latest change is %+v, expected %+v", latest, change)
+		}
 		if change.OmitsEvents {
 			omittingCount++
 		}
