@@ -22,12 +22,14 @@ import (
 // cachingCompressor compresses a repeated message once. Under the race detector, resetting a gzip.Writer takes
 // milliseconds.
 type cachingCompressor struct {
-	grpc.Compressor //nolint:staticcheck // See connectWithGzip.
+	compress func(output io.Writer, message []byte) error
 
 	mutex      sync.Mutex
 	message    []byte
 	compressed bytes.Buffer
 }
+
+func (*cachingCompressor) Type() string { return "gzip" }
 
 func (c *cachingCompressor) Do(output io.Writer, message []byte) error {
 	c.mutex.Lock()
@@ -35,7 +37,7 @@ func (c *cachingCompressor) Do(output io.Writer, message []byte) error {
 	if c.compressed.Len() == 0 || !bytes.Equal(message, c.message) {
 		c.message = bytes.Clone(message)
 		c.compressed.Reset()
-		if err := c.Compressor.Do(&c.compressed, message); err != nil {
+		if err := c.compress(&c.compressed, message); err != nil {
 			return err
 		}
 	}
@@ -46,7 +48,7 @@ func (c *cachingCompressor) Do(output io.Writer, message []byte) error {
 // connectWithGzip does not import grpc-go's package gzip, which would register a decompressor for the server too.
 func connectWithGzip(t *testing.T, address string) *grpc.ClientConn {
 	//nolint:staticcheck // See above.
-	return connectRaw(t, address, grpc.WithCompressor(&cachingCompressor{Compressor: grpc.NewGZIPCompressor()}))
+	return connectRaw(t, address, grpc.WithCompressor(&cachingCompressor{compress: grpc.NewGZIPCompressor().Do}))
 }
 
 func TestGzipRequestIsServedUpToTheDecompressedLimit(t *testing.T) {
