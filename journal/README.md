@@ -30,6 +30,7 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 - [disk-bursts-in-a-seed](disk-bursts-in-a-seed.md): a throttled disk causes the longest write.
 - [seed-pace](seed-pace.md), [longest-write-in-a-seed](longest-write-in-a-seed.md): a seed's rate, and what it costs
   writes.
+- [stale-notices](stale-notices.md): a client probes a notice that may be old before it dials.
 - [parallel-load](parallel-load.md): an image is loaded on several threads.
 - [mirror-throughput](mirror-throughput.md): one bridge mirrors at a time.
 - [retained-changes](retained-changes.md): the memory and the limit of the changes kept for the standby.
@@ -82,6 +83,7 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
   replies in memory.
 - [apply-prefetch](apply-prefetch.md): an entry's cache misses overlap.
 - [apply-goroutine](apply-goroutine.md): less work for each write, and why five times the load does not fit one machine.
+- [apply-second-pass](apply-second-pass.md): fewer cache misses and allocations, and no periodic stall for leases.
 - [watch-fan-out](watch-fan-out.md): fan-out and catch-up delay no commit.
 - [recorded-replies](recorded-replies.md): replies are evicted within byte budgets.
 - [database-limit](database-limit.md): the limit follows the memory, and compaction is automatic.
@@ -120,6 +122,9 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 - [batches-of-direct-clients](batches-of-direct-clients.md), [deferred-reads](deferred-reads.md),
   [overload-onset](overload-onset.md): a backlog makes reads cheaper, is passed once, and stops no refill.
 - [twelve-cores](twelve-cores.md), [cold-connections](cold-connections.md): where the CPU time of a saturated site goes.
+- [steady-clients](steady-clients.md), [overload-feedback](overload-feedback.md): a quiet client skips its decisions, and
+  a delay adds fewer messages.
+- [failover-at-peak](failover-at-peak.md): the handshakes after a leader or a gateway stops.
 - [memory-budgets](memory-budgets.md): requests, replies and events reserve memory.
 - [listener-limits](listener-limits.md): every listener bounds its idle connections.
 - [idle-connections](idle-connections.md), [run-to-completion](run-to-completion.md), [system-calls](system-calls.md):
@@ -201,13 +206,13 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 
 These are past runs. [Performance](../docs/performance.md) has the current figures.
 
-- The release: [figures-v0.3.0](figures-v0.3.0.md), and [earlier-figures](earlier-figures.md) before it.
+- The release: [figures-v0.4.0](figures-v0.4.0.md), [figures-v0.3.0](figures-v0.3.0.md), and [earlier-figures](earlier-figures.md) before it.
 - One machine: [where-the-time-goes](where-the-time-goes.md), [baseline](baseline.md), [full-scale](full-scale.md),
   [writeback](writeback.md), [other-shapes](other-shapes.md), [flow-control-results](flow-control-results.md),
   [cost-of-fixes](cost-of-fixes.md), [planned-load-through-gateways](planned-load-through-gateways.md),
   [two-loads-against-v0.2.0](two-loads-against-v0.2.0.md), [quiet-machine-runs](quiet-machine-runs.md).
 - Many machines: [separate-machines](separate-machines.md), [wide-load](wide-load.md),
-  [wide-load-second-series](wide-load-second-series.md).
+  [wide-load-second-series](wide-load-second-series.md), [wide-load-third-series](wide-load-third-series.md).
 - Faults: [fault-matrix](fault-matrix.md), [matrix-sample](matrix-sample.md).
 - Single components: [component-measurements](component-measurements.md).
 - Faults, backups, gateways and TLS: [feature-measurements](feature-measurements.md).

@@ -93,6 +93,17 @@ The longest write took **347 ms** against the limit of 5, the typical one 12.7 a
 
 The run queue's counters gave about 85 waiting threads here, and 14 over 10 s for processes that existed for under a second of them. That is not credible, so **treat the first table's 14 threads as unconfirmed** too.
 
+## What stood in the way of v0.3.0
+
+The aim of twice the limit is missed by far: the median longest write on the idle machine is 137 ms, 27 times the limit.
+
+1. **The load leaves a quarter of the machine idle, and its generators take 8 of the cores.** At a quarter of the load the same build's longest write is 19 to 27 ms. Two cores fewer and a neighbour on the disk doubled the typical write.
+   The profile is flat, and [prefetching a connection's objects](cold-connections.md) was tried and reverted.
+2. **Ten logs share one disk,** which [stalls them together](disk-bursts-in-a-seed.md) for 10 to 200 ms when it is throttled. In three such runs, 57 of 71, 34 of 49 and 46 of 59 slow intervals had a log stall.
+3. **Stolen CPU time** moves the result more than any change of the code did: 301, 730 and 1,579 ms at three times the load, with 0.1, 6.6 and 15% stolen.
+
+[At five times the load](apply-goroutine.md) the apply goroutine takes 15.8 µs for each write, and [on 12 cores](twelve-cores.md) the client processes overload first.
+
 ## Third table, before the work on v0.4.0's speed
 
 `zorvanne-short-early-target.yaml --tls`, whose target runs before the clients start, on an idle 32-core Xeon VM at 2.8 GHz. The latencies are from one checked run, with 0.2% of the CPU time stolen; the invariants held, and no lease was lost.
@@ -126,13 +137,55 @@ The cores and the marks are from a second run through the first move, with 3% st
 
 So the longest write was a fault of coordination, not of capacity: [clients left healthy nodes](stale-notices.md). Everything below 125 ms is the machine being three quarters busy.
 
+## Fourth table, after it
+
+The same scenario and machine, after [the fix of that stall](stale-notices.md), [cheaper clients](steady-clients.md) and [the second pass over the apply goroutine](apply-second-pass.md).
+One checked run with the counters and `perf`, and **5.6% of the CPU time stolen**, so it is slower than [the alternated runs](figures-v0.4.0.md). The invariants held, and no lease was lost.
+
+| | Measured | Limit, counted as in the first table |
+|---|---|---|
+| **Longest write** | **105 ms**; 109 ms with the leader killed | 5 ms |
+| Typical write; slowest 1% | 10 ms; 42 ms | 2 ms; 4 ms |
+| Typical read; slowest 1% | 9.4 ms; 41 ms | 1.2 ms |
+| All steps, without the scripted waits | 81 s | 17 s |
+
+| Phase | Who finishes | 50% | 90% | Last | Write: typical; slowest 1%; longest, ms | Stolen | Why the last were last |
+|---|---|---|---|---|---|---|---|
+| Before the seed | | | | | 5.6; 14; 33 | 4.4% | |
+| Seed: copy and index | 5 target nodes | 28.7 s | 28.7 s | 28.7 s | 9.7; 34; 91 for the whole seed | 6.6% | One commit. The catch-up and the verification end at 38.8 s. |
+| Move of one group | 10,000 clients | 1.3 s | 2.3 s | 4.1 s | 8.0; 19; 47 | 1.2% | The scenario pauses 50 clients. |
+| Move of three groups | 30,000 clients | 4.1 s | 7.1 s | 8.0 s | 12; 30; 64 | 2.2% | Pacing |
+| Promote | 10 nodes | 11 ms | 15 ms | 15 ms | 14; 28; 32 | 1.1% | One mirror round |
+| Sync mode | | | | | 14; 47; 78 | 6.1% | |
+| Rollback: handover | 10 nodes | 34 ms | 43 ms | 44 ms | | | One mirror round |
+| Rollback: move | 40,000 clients | 5.5 s | 9.6 s | 10.6 s | 15; 56; 101 | 10.5% | Pacing |
+| Second move | 40,000 clients | 5.3 s | 9.4 s | 10.5 s | 10; 27; 64 | 2.0% | Pacing |
+| Retire | 10 nodes | 0.53 s | 0.57 s | 2.1 s | 6.3; 24; 105 | 2.5% | The killed leader was loading its data. |
+
+Cores, in the first 90% of each phase:
+
+| Phase | Role | Computing | Sending | Disk | Memory | Scheduling | Idle; stolen, of the machine |
+|---|---|---|---|---|---|---|---|
+| Seed | source | 5.5 | 2.1 | 0.3 | 0.5 | 0.7 | 10.0; 2.2 |
+| | target | 1.4 | 0.2 | 0.2 | 1.0 | 0.3 | |
+| | bridges | 0.4 | 0.2 | 0 | 0 | 0.1 | |
+| | generators | 4.7 | 1.4 | 0.1 | 0.2 | 1.0 | |
+| Move of three groups | source | 4.1 | 1.2 | 0.3 | 0 | 0.6 | 9.7; 0.8 |
+| | target | 3.8 | 1.5 | 0.3 | 0.4 | 0.5 | |
+| | bridges | 0.5 | 0.2 | 0 | 0 | 0.2 | |
+| | generators | 5.2 | 1.5 | 0.1 | 0.2 | 0.9 | |
+| Sync mode | source | 1.7 | 0.4 | 0.2 | 0.2 | 0.6 | 10.4; 1.6 |
+| | target | 5.3 | 2.1 | 0.4 | 0.4 | 0.7 | |
+| | bridges | 0.4 | 0.2 | 0 | 0 | 0.2 | |
+| | generators | 4.7 | 1.3 | 0.1 | 0.1 | 1.1 | |
+
 ## What stands in the way
 
-The aim of twice the limit is missed by far: the median longest write on the idle machine is 137 ms, 27 times the limit.
+The longest write is still over ten times its limit, and no single step causes it any longer.
 
-1. **The load leaves a quarter of the machine idle, and its generators take 8 of the cores.** At a quarter of the load the same build's longest write is 19 to 27 ms. Two cores fewer and a neighbour on the disk doubled the typical write.
-   The profile is flat, and [prefetching a connection's objects](cold-connections.md) was tried and reverted.
-2. **Ten logs share one disk,** which [stalls them together](disk-bursts-in-a-seed.md) for 10 to 200 ms when it is throttled. In three such runs, 57 of 71, 34 of 49 and 46 of 59 slow intervals had a log stall.
-3. **Stolen CPU time** moves the result more than any change of the code did: 301, 730 and 1,579 ms at three times the load, with 0.1, 6.6 and 15% stolen.
-
-[At five times the load](apply-goroutine.md) the apply goroutine takes 15.8 µs for each write, and [on 12 cores](twelve-cores.md) the client processes overload first.
+1. **The job takes 21 cores, against 22 before.** Its packets are [near their minimum](steady-clients.md#counts-and-limit), and the rest of the profile is flat. So the target of 14 cores is far away, and [12 cores still collapse](overload-feedback.md).
+2. **The host and the kernel's scheduler.** In this run's intervals of 100 ms, the median longest write was 20 ms with under half a core stolen, 29 ms with 2 to 5, and 43 ms with more. Single threads wait 60 to 100 ms in a run queue beside idle cores,
+   because the kernel [leaves a process's threads on one CPU](failover-at-peak.md#what-stands-in-the-way).
+3. **Ten logs share one disk.** The killed leader's restart raised both clusters' syncs to 53 and 64 ms. In another run every log, the orchestrators' too, stalled for 0.5 to 0.8 s in sync mode, for no cause visible inside the machine, and a write took 854 ms.
+4. **Collections** raise that median from 22 ms to 26 on the source, 29 on the target and 32 in a generator.
+5. **A retire closes 30,000 idle sessions a second** for half a second, because the news of it travels with every event. This run's longest write fell there. Spreading those closes over 2 s in the library is the next thing to try.
