@@ -171,3 +171,8 @@ The suites then grew to about 1,650 s. The gains below are computed from the pac
 | `flow/route` and `store/checkpoint` under the race detector, which took 287 s and 154 s on few cores, start first. | About 150 s of the race stage. |
 | The thirds are balanced, and the simulation of the etcd mirror no longer runs again with the tag `external`. | About 880 s became 650 s. |
 | Running the mutations at idle priority throughout | Not built. It would save 2 minutes, but nodes read the machine's CPU use, and would see it saturated. |
+
+## The mutation "release of a write"
+
+The mutation makes a gateway acknowledge a write before the standby has it. Only random seeds reported that as a lost write. After a change to the orchestrator's steps, the first ten failing seeds all reported other violations,
+so the mutation test failed although the mutation was caught. The accepted reports are unchanged. `TestReplyToAWriteWaitsForTheStandby` now pauses the bridges under one put, and gives that report in every run.

@@ -18,6 +18,20 @@ func TestCurrentRevisionWaitsForTheStandby(t *testing.T) {
 	})
 }
 
+func TestReplyToAWriteWaitsForTheStandby(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep, promoteStep)
+		r.pauseProcesses(r.bridges, 300*time.Millisecond)
+		response, err := r.send(r.gateways[0].Gateway, newPut("key", "value", 0))
+		if replayed := r.clusters[protocol.Source].getRevision(); err != nil {
+			r.reportFailure("the put has failed: %v", err)
+		} else if response.Header.Revision > replayed {
+			r.reportFailure("lost write: revision %d was acknowledged, and the standby has %d",
+				response.Header.Revision, replayed)
+		}
+	})
+}
+
 func TestDelayedStepDoesNotRestoreItsEpoch(t *testing.T) {
 	runScript(t, func(r scriptedRun) {
 		r.runSteps(seedStep)
