@@ -149,3 +149,30 @@ Neither would reach 250 here. In seconds in which no machine lost over half of i
 Whether 250 holds on machines that keep their CPU time remains unknown.
 
 The second series' stall of one link, with little stolen time, did not recur in the traced run.
+
+## Heavy at scale 5
+
+One run of the new build with TLS, on the same ten nodes and 12 of the generators, without gateways. Stolen were 3% on the source, 13% on the target and 16% on the generators. `b7bb8a53` was not run.
+
+**All steps finished, for the first time at this scale, but a write waited 5,064.** The invariants held over 271 million records, no request failed and no lease was lost. The longest read was 1,050 and staleness 378.
+The seed took 178 s of its 200. The source peaked at 67 GiB and the target at 76.
+
+| Phase | Write: typical; slowest 1%; longest |
+|---|---|
+| Before the seed | 34; 314; 588 |
+| Seed | 30; 287; 698 |
+| Moves | 21 to 25; 94 to 150; 254 |
+| **First sync mode** | **245; 3,346; 5,064** |
+| Rollback | 30; 746; 1,865 |
+| Second sync mode | 78; 355; 526 |
+| Retire | 40; 101; 145 |
+
+All 31,561 writes over 2 s began in the first sync mode, in which **only three of the five target nodes served:**
+
+1. Two nodes received the image about 8 s behind the others. By their metrics they had all its 5.6 GB some seconds before the seed was completed, but did not have it ready on disk. One's log shows the result, and the other behaved alike.
+2. So it fetched a peer's checkpoint, which took 59 s, and 17 s more to load. It then had over 6 million revisions to apply, and served 110 s after the completion.
+3. The seed's step, both moves and the promote went ahead meanwhile. The three nodes carried all 200 clients, on about 5 of their 8 cores and 62 to 84% of the tunnel's one core.
+   They held a write for at most 341, and requests waited 35 to 144 for admission. So the rest was probably spent waiting for credit in the clients; that was not traced.
+
+In the second sync mode all five served, although three still had most clients, and the longest write was 526. The two differ in other ways too, such as the other two nodes' catching up, so the cause is an inference from one run.
+**Not fixed:** a node that is seconds from finishing its copy should keep it, and a move or promote could wait for standby nodes that are catching up. The 250 was missed even before the seed.
