@@ -37,10 +37,11 @@ func (p pacedPass) runTasks(
 			sliceStart, lateness := time.Now(), time.Duration(0)
 			pause := func() error {
 				if time.Since(sliceStart) >= passSliceDuration {
-					interval := p.GetShare(*p.reading.Load(), lateness).StretchInterval(passSliceDuration)
+					share, pausedAt := p.GetShare(*p.reading.Load(), lateness), time.Now()
+					pauseDuration := share.StretchInterval(passSliceDuration) - passSliceDuration
 					runtime.Gosched()
-					wakeup.Sleep(ctx, interval-passSliceDuration)
-					sliceStart, lateness = time.Now(), time.Since(sliceStart)-interval
+					wakeup.Sleep(ctx, pauseDuration)
+					sliceStart, lateness = time.Now(), time.Since(pausedAt)-pauseDuration
 				}
 				return ctx.Err()
 			}

@@ -26,9 +26,9 @@ type Pass struct {
 func (p Pass) GetThreadCount() int { return int(math.Ceil(p.getFullRate())) }
 
 // GetShare returns the fraction of the time for which each of those threads works, on a node with reading.
-// lateness is by how much the thread's last slice of work and its pause took longer than planned.
+// lateness is by how much the thread's last pause took longer than planned.
 func (p Pass) GetShare(reading Reading, lateness time.Duration) Share {
-	reading.Latency = max(reading.Latency, writeWakeupCount*lateness)
+	reading.Latency = max(reading.Latency, writeWakeupCount*(lateness-limitSlack))
 	rate := max(Share(p.getFullRate())*reading.WithSeedLimit().getUnboundedCopyShare(),
 		plannedPassThreads*getMinCopyShare(p.DataBytes))
 	return rate / Share(p.GetThreadCount())

@@ -37,3 +37,10 @@ func TestPassOnAStandbyYieldsWhenItsOwnWakeupsAreLate(t *testing.T) {
 		}
 	}
 }
+
+// The runtime rounds the sleep of an idle process up to a millisecond, and the kernel adds to that.
+func TestPassKeepsItsRateWithTheJitterOfAnIdleProcess(t *testing.T) {
+	if actual := (Pass{1 << 30, 3}).GetShare(Reading{}, 2*time.Millisecond); actual != 0.5 {
+		t.Errorf("the share is %v at a lateness of 2 ms, expected 0.5", actual)
+	}
+}
