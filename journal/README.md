@@ -206,7 +206,8 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 
 These are past runs. [Performance](../docs/performance.md) has the current figures.
 
-- The release: [figures-v0.4.0](figures-v0.4.0.md), [figures-v0.3.0](figures-v0.3.0.md), and [earlier-figures](earlier-figures.md) before it.
+- The release: [figures-v0.4.0](figures-v0.4.0.md), [figures-v0.3.0](figures-v0.3.0.md), and
+  [earlier-figures](earlier-figures.md) before them.
 - One machine: [where-the-time-goes](where-the-time-goes.md), [baseline](baseline.md), [full-scale](full-scale.md),
   [writeback](writeback.md), [other-shapes](other-shapes.md), [flow-control-results](flow-control-results.md),
   [cost-of-fixes](cost-of-fixes.md), [planned-load-through-gateways](planned-load-through-gateways.md),

@@ -183,7 +183,7 @@ Cores, in the first 90% of each phase:
 
 The longest write is still over ten times its limit, and no single step causes it any longer.
 
-1. **The job takes 21 cores, against 22 before.** Its packets are [near their minimum](steady-clients.md#counts-and-limit), and the rest of the profile is flat. So the target of 14 cores is far away, and [12 cores still collapse](overload-feedback.md).
+1. **The job takes 20 to 21 cores, against 22 before.** Its packets are [near their minimum](steady-clients.md#counts-and-limit), and the rest of the profile is flat. So the target of 14 cores is far away, and [12 cores still collapse](overload-feedback.md).
 2. **The host and the kernel's scheduler.** In this run's intervals of 100 ms, the median longest write was 20 ms with under half a core stolen, 29 ms with 2 to 5, and 43 ms with more. Single threads wait 60 to 100 ms in a run queue beside idle cores,
    because the kernel [leaves a process's threads on one CPU](failover-at-peak.md#what-stands-in-the-way).
 3. **Ten logs share one disk.** The killed leader's restart raised both clusters' syncs to 53 and 64 ms. In another run every log, the orchestrators' too, stalled for 0.5 to 0.8 s in sync mode, for no cause visible inside the machine, and a write took 854 ms.
