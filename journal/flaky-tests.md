@@ -176,3 +176,9 @@ The suites then grew to about 1,650 s. The gains below are computed from the pac
 
 The mutation makes a gateway acknowledge a write before the standby has it. Only random seeds reported that as a lost write. After a change to the orchestrator's steps, the first ten failing seeds all reported other violations,
 so the mutation test failed although the mutation was caught. The accepted reports are unchanged. `TestReplyToAWriteWaitsForTheStandby` now pauses the bridges under one put, and gives that report in every run.
+
+## A revoked v2 target of etcd
+
+`TestLimitsHoldInFrontOfStockEtcd` revoked the target's key at the gateway in sync mode, and waited for a put to fail. It timed out in a CI run, and in 3 of 12 concurrent repetitions.
+Their logs show that the gateway did stop using the target. A forced rollback followed about 1 s later, so a put that had not been in flight succeeded on the source, as it should.
+The test now retires first, so that no other cluster can answer, and requires a put to succeed before the revocation. Its assertion and its timeout are unchanged.

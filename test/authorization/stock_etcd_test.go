@@ -85,6 +85,11 @@ func (s *site) checkV2Target(t *testing.T) {
 
 // checkRevokedTarget gives only the gateway a list with the nodes' key, so they keep serving.
 func (s *site) checkRevokedTarget(t *testing.T, address string) {
+	// Before the retire, a forced rollback would let the put succeed on the source.
+	s.runStep(t, core.ActionRetire)
+	owner := s.connectEtcd(t, address, ownerName)
+	_, err := owner.Put(newContext(t), "key", "value")
+	testsupport.RequireNoError(t, err)
 	planned, root := s.Plan.Sites[0], filepath.Join(s.directory, testbed.CertsDirectory)
 	revoked, err := os.ReadFile(
 		filepath.Join(certs.GetDirectory(root, certs.GetNode(planned.Name, planned.Target)), security.CertificateFile))
@@ -92,7 +97,6 @@ func (s *site) checkRevokedTarget(t *testing.T, address string) {
 	gatewayDirectory := certs.GetDirectory(root, certs.GetGateway(planned.Name, planned.Gateways[0].Name))
 	listPath := filepath.Join(gatewayDirectory, security.RevocationFile)
 	testsupport.RequireNoError(t, os.WriteFile(listPath, revoked, 0o600))
-	owner := s.connectEtcd(t, address, ownerName)
 	testsupport.WaitUntil(t, waitTimeout, "the gateway stops using the revoked nodes", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
