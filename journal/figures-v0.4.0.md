@@ -37,6 +37,21 @@ v0.3.0's longest writes all fell in the seed's first second. The new build's fel
 It now measures the pause alone, and allows 1 ms. At scale 0.35 on a Xeon VM, alternated, a seed took 9.3 and 8.8 s before that change, 7.7 and 7.5 s after it, and 8.1 and 8.0 s in v0.3.0. **Wrong guess:** that the verification would gain too. It took 0.5 to 0.8 s in all three.
 A copy at 20 to 26 ms a page, instead of 14, would stay nearer the disk's sustained rate. It was not tried, because it would add 7 to 14 s to every seed of this size.
 
+## The same, after the change to the indexing
+
+`zorvanne-short-early-target.yaml --tls`. The new build ends with the commit "Keep a seed's indexing at its rate on an idle standby".
+
+| Build | Stolen | Longest write | In a fault | Longest read | Write p50; p99 | Seed, s | Cores | GiB: source; target | Limits |
+|---|---|---|---|---|---|---|---|---|---|
+| v0.3.0 | 20.59% | 6,725 | 114 | 19,510 | 52.8; 2228.2 | 75.7 | 20.1 | 18.2; 17.5 | missed |
+| new | 0.34% | 42 | 57 | 59 | 6.9; 17.0 | 22.5 | 21.1 | 15.3; 15.0 | met |
+| v0.3.0 | 0.06% | 1,381 | 75 | 1,576 | 8.0; 53.3 | 35.4 | 21.9 | 16.5; 15.6 | missed |
+| new | 0.20% | 81 | 71 | 74 | 7.4; 27.2 | 39.2 | 20.6 | 16.4; 15.4 | missed |
+| v0.3.0 | 0.03% | 1,085 | 77 | 1,158 | 6.9; 30.3 | 23.6 | 22.2 | 16.0; 15.7 | missed |
+| new | 0.07% | 141 | 63 | 98 | 6.7; 76.4 | 38.6 | 20.4 | 15.9; 15.3 | missed |
+
+The ranges overlap those of the previous series, so this shows no gain from that change. One seed took 22.5 s, but two still took 39. Over the three series, the nine longest writes have a median of 81, and four exceed 100.
+
 ## The main job with a target that starts under load
 
 `zorvanne-short.yaml --tls`. The new build ends with the commit "Record the heavy load at scale 5 on separate machines".
