@@ -22,6 +22,9 @@ const (
 	maxMoveLatency       = time.Second
 	// It also pauses from a sustained latency of saturationFactor times its limit, even between two stalls.
 	saturationFactor = 3
+	// From a sustained latency of maxExcusedLatency a site has no room for a move, whatever the cause: twice that, with
+	// peaks of twice the mean, reaches maxMoveLatency.
+	maxExcusedLatency = maxMoveLatency / 4
 	// siteMoveDuration is the time that the default pace takes for a site of the planned size.
 	siteMoveDuration = 10 * time.Second
 )
@@ -66,6 +69,15 @@ func (r Reading) GetMoveShare() Share {
 		return share
 	}
 	return 0
+}
+
+// ExcuseLatency returns r with a baseline of at least prior, the sustained latency before a move. A node's own baseline
+// is its best second of a minute, which a busy machine does not reach again however long the move pauses.
+func (r Reading) ExcuseLatency(prior time.Duration) Reading {
+	if prior < maxExcusedLatency {
+		r.Limit = max(r.Limit, limitFactor*prior)
+	}
+	return r
 }
 
 // GetMoveRate returns the clients to move each second, of a site's clientCount. A share below 1 applies to the fraction

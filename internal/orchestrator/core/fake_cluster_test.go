@@ -48,7 +48,9 @@ type fakeCluster struct {
 	corruptKey                                     string
 	unmanagedClients                               []string
 	freeDiskBytes, expiredLeaseCount, failedCount  int64
-	writeLatency                                   time.Duration
+	// sustainedLatency follows writeLatency once they have differed for 5 s, as a median of 9 s does.
+	writeLatency, sustainedLatency time.Duration
+	sustainedAt                    time.Time
 	// losesConfirms fails only this cluster's own Confirm calls, and losesRelays also its pings. The mirror continues.
 	losesConfirms, losesRelays bool
 	delaysTakeovers            bool
@@ -314,6 +316,9 @@ func (s *fakeSite) pollNodes(now time.Time, elapsed time.Duration, refresh bool)
 }
 
 func (s *fakeSite) getStatus(c *fakeCluster, index int, now time.Time) *replication.Status {
+	if c.writeLatency == c.sustainedLatency || now.Sub(c.sustainedAt) >= 5*time.Second {
+		c.sustainedLatency, c.sustainedAt = c.writeLatency, now
+	}
 	position := replication.Position{Sequence: replication.Sequence(len(c.log)), Revision: kv.Revision(len(c.log) + 1)}
 	status := &replication.Status{
 		Cluster: c.Name, Node: fmt.Sprint("n", index), Version: c.Version.String(), Term: c.term, Instance: c.instance,
@@ -325,8 +330,10 @@ func (s *fakeSite) getStatus(c *fakeCluster, index int, now time.Time) *replicat
 		},
 		PeerContactAge: now.Sub(c.lastContact), RelayIdleTime: now.Sub(c.lastRelayFrame), Lag: now.Sub(c.behindSince),
 		WriteLatency: c.writeLatency,
-		Headroom:     headroom.Reading{Latency: c.writeLatency, Limit: 40 * time.Millisecond},
-		KeyCount:     1, LeaseCount: 60, DataBytes: 1 << 20, FreeDiskBytes: c.freeDiskBytes, PinnedSeed: c.pinnedSeed,
+		Headroom: headroom.Reading{
+			Latency: c.writeLatency, Limit: 40 * time.Millisecond, Sustained: c.sustainedLatency,
+		},
+		KeyCount: 1, LeaseCount: 60, DataBytes: 1 << 20, FreeDiskBytes: c.freeDiskBytes, PinnedSeed: c.pinnedSeed,
 		ExpiredLeaseCount: c.expiredLeaseCount, FailedRequestCount: c.failedCount,
 	}
 	if c.isAvailable(now) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/zorvanne/cutover/internal/flow/headroom"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -21,6 +22,8 @@ const (
 	maxAdmissionLead = 250 * time.Millisecond
 	// maxAdmissionBacklog is how much admission may be outstanding before the pace drops.
 	maxAdmissionBacklog = 500 * time.Millisecond
+	// maxProbingAdmission is the part of a group that adds too little load to have caused a rise in latency.
+	maxProbingAdmission = replication.FullAdmission / 16
 	// etcdConnectionCost is how many library clients one etcd connection counts for in the pace:
 	// its watches are attached again on the node's pool, a gateway and a node of the target.
 	etcdConnectionCost = 3
@@ -240,8 +243,8 @@ func (t *tick) computeAdmission(route replication.Route, origin *observedCluster
 	backlog := origin.sumClients(route.Group).MisplacedCount
 	// A move back is foreground: it gives load back, and a rollback waits for it.
 	if origin == t.source {
-		reading := replication.GetHeadroom(t.source.recent)
-		if other := replication.GetHeadroom(t.target.recent); other.GetMoveShare() < reading.GetMoveShare() {
+		reading := t.readHeadroom(t.source, route)
+		if other := t.readHeadroom(t.target, route); other.GetMoveShare() < reading.GetMoveShare() {
 			reading = other
 		}
 		if share := reading.GetMoveShare(); share < 1 {
@@ -263,6 +266,15 @@ func (t *tick) computeAdmission(route replication.Route, origin *observedCluster
 	t.task.admitted = min(t.task.admitted+sharePerSecond*elapsed.Seconds(),
 		float64(route.Admitted)+1+sharePerSecond*maxAdmissionLead.Seconds())
 	return uint32(min(math.Ceil(t.task.admitted), replication.FullAdmission))
+}
+
+// readHeadroom returns the load of cluster, with a limit that excuses the latency that the move of route found.
+func (t *tick) readHeadroom(cluster *observedCluster, route replication.Route) headroom.Reading {
+	reading := replication.GetHeadroom(cluster.recent)
+	if t.task.admitted == 0 || route.Admitted < maxProbingAdmission {
+		t.task.priorLatencies[cluster.role] = reading.Sustained
+	}
+	return reading.ExcuseLatency(t.task.priorLatencies[cluster.role])
 }
 
 func (t *tick) insertUnplannedGroups() {

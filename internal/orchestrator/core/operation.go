@@ -185,6 +185,8 @@ type taskMemory struct {
 	// position in thousandths.
 	clientCount int64
 	admitted    float64
+	// priorLatencies has each cluster's sustained write latency from before the move could have raised it.
+	priorLatencies [2]time.Duration
 	// hooks is indexed by name.
 	hooks map[string]*hookPoll
 	// firstCount and firstCountTime are the first nonzero progress count, for estimates.
