@@ -45,6 +45,9 @@ type Command struct {
 	Upgrade          *Upgrade `field:"11"`
 	// Writes takes the place of Request for several writes, from feature version 4 on.
 	Writes []*kv.Request `field:"30"`
+	// AcquireApplyLock and ReleaseApplyLocks change no state. They order the exclusive writes of all nodes.
+	AcquireApplyLock  uint64   `field:"31"`
+	ReleaseApplyLocks []uint64 `field:"32"`
 
 	// isUnversioned marks a command from a log of release v0.1.0, whose replay must give the result that it had then.
 	isUnversioned bool
@@ -146,7 +149,7 @@ func (m *Machine) Apply(command *Command) Result {
 		result.Error = m.applyTick(*command.Tick, command.isUnversioned)
 	case command.Compact != 0:
 		result.Error = m.applyCompaction(command.Compact)
-	case command.HoldHistory != 0:
+	case command.HoldHistory != 0, command.AcquireApplyLock != 0, len(command.ReleaseApplyLocks) > 0:
 	case command.Acknowledge != nil:
 		m.applyAcknowledgement(command.Acknowledge)
 	case command.Control != nil && command.Control.Init != nil:

@@ -14,9 +14,6 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// maxExpiriesPerTick spreads a mass expiry over several ticks.
-const maxExpiriesPerTick = 500
-
 // applyRequest checks role, deduplication and fence, in that order, and then executes.
 func (m *Machine) applyRequest(command *Command) (*kv.Response, *kv.Error) {
 	if err := m.checkPrimary(); err != nil {
@@ -196,14 +193,14 @@ func (m *Machine) applyTick(tick lease.Tick, isUnversioned bool) *kv.Error {
 			m.leases.GetClock())
 	}
 	m.emit(&replication.Change{LeaseClock: tick.From + replication.LeaseTime(min(tick.Elapsed, lease.MaxTick))})
-	expiredCount := 0
+	expiredCount, keyCount := 0, m.keys.GetStats().KeyCount
 	for id := range m.leases.DrainExpired(tick.Deferral) {
 		change := &replication.Change{}
 		m.revokeLease(id, isUnversioned, change)
 		m.emit(change)
 		m.expiredLeaseCount++
 		expiredCount++
-		if expiredCount == maxExpiriesPerTick {
+		if m.isTickFull(tick, expiredCount, keyCount-m.keys.GetStats().KeyCount) {
 			break
 		}
 	}

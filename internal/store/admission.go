@@ -37,36 +37,42 @@ func (n *Node) dispatch(
 	case request.Renew != nil:
 		return n.write(ctx, request, senderEpoch)
 	}
-	isWrite := request.IsWrite()
-	// Stock etcd clients name no group, and have one share whether they use this node or a gateway.
+	isForwarded := senderEpoch != serving.LocalOrigin
+	if request.IsWrite() {
+		permit, err := n.admitWrites(ctx, isForwarded, request)
+		if err != nil {
+			return nil, err
+		}
+		response, err = n.write(ctx, request, senderEpoch)
+		n.finishWrites(permit, getReplySize(response), err != nil && ctx.Err() != nil)
+		return response, err
+	}
 	arrivedAt := time.Now()
-	permit, err := n.admission.Acquire(ctx, cmp.Or(request.Group, kv.GatewayGroup),
-		getClass(request, senderEpoch != serving.LocalOrigin), request.GetSize())
+	permit, err := n.admission.Acquire(ctx, getAdmissionGroup(request.Group), getReadClass(request, isForwarded),
+		request.GetSize())
 	if err != nil {
 		return nil, err
 	}
-	if isWrite {
-		response, err = n.write(ctx, request, senderEpoch)
-	} else {
-		response, err = n.read(ctx, request, senderEpoch)
-	}
-	replySize := 0
-	if response != nil {
-		replySize = response.Result.GetSize()
-	}
-	n.admission.Release(permit, replySize)
-	if delay := n.load.Load().ReadDelay; delay > 0 && !isWrite && senderEpoch == serving.LocalOrigin {
+	response, err = n.read(ctx, request, senderEpoch)
+	n.admission.Release(permit, getReplySize(response))
+	if delay := n.load.Load().ReadDelay; delay > 0 && !isForwarded {
 		wakeup.Sleep(ctx, delay-time.Since(arrivedAt))
 	}
 	return response, err
 }
 
-func getClass(request *kv.Request, isForwarded bool) admission.Class {
-	switch isWrite := request.IsWrite(); {
-	case isWrite && isForwarded:
-		return admission.ForwardedWrite
-	case isWrite:
-		return admission.Write
+func getReplySize(response *kv.Response) int {
+	if response == nil {
+		return 0
+	}
+	return response.Result.GetSize()
+}
+
+// getAdmissionGroup gives stock etcd clients, which name no group, one share whether they use this node or a gateway.
+func getAdmissionGroup(group string) string { return cmp.Or(group, kv.GatewayGroup) }
+
+func getReadClass(request *kv.Request, isForwarded bool) admission.Class {
+	switch {
 	case isForwarded:
 		return admission.ForwardedRead
 	case request.Monotonic:

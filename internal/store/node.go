@@ -83,6 +83,8 @@ type Node struct {
 	load          atomic.Pointer[admission.NodeLoad]
 	gateways      gatewaySlowness
 	proposals     proposalTable
+	applyLock     applyLock
+	endedWrites   endedWrites
 	ownWriter     kv.WriterID
 	ownWrites     pendingList
 	writes        pendingList
@@ -140,7 +142,7 @@ func Open(config Config) (*Node, error) {
 	n.confirmations = newBatcher(confirmInterval, maxConfirmRounds, n.confirmWithPeer)
 	n.relayedWrites = newBatcher(relayInterval, maxRelayRounds, n.relayRound)
 	n.relays.dial = config.DialRelay
-	n.admission = admission.NewQueue()
+	n.admission, n.endedWrites.added = admission.NewQueue(), make(chan struct{}, 1)
 	n.load.Store(new(admission.NodeLoad))
 	n.headroom.Store(&headroom.Reading{})
 	n.publishView()
@@ -169,7 +171,7 @@ func (n *Node) Run(ctx context.Context) error {
 	for _, task := range []func(context.Context){
 		n.hub.Run, n.admission.Run, n.runLoadMeasurements, n.renewals.run, n.confirmations.run, n.relayedWrites.run,
 		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runUpgrades, n.runCompaction,
-		n.runTrimming, n.runHealthChecks, n.runHeadroomMeter, n.sessions.runSweeps,
+		n.runTrimming, n.runHealthChecks, n.runHeadroomMeter, n.sessions.runSweeps, n.runWriteReleases,
 	} {
 		group.Go(func() error {
 			task(ctx)

@@ -40,6 +40,7 @@ func (r *replica) Apply(index uint64, encodedCommands [][]byte) error {
 	if after := n.current.Load().Control; after.Configuration != before.Configuration {
 		fault.Reach(PointEpochApplied)
 	}
+	n.applyLock.recordCommands(commands, time.Now)
 	n.proposals.deliver(commands, results)
 	return n.recordFeatureVersion()
 }

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/zorvanne/cutover/internal/store/serving"
@@ -27,7 +26,7 @@ func (n *Node) DoBatch(ctx context.Context, requests []*kv.Request, responses []
 	if group == "" && requests[0].GroupEpoch != 0 {
 		group = kv.DefaultGroup
 	}
-	permit, err := n.admission.AcquireBatch(ctx, cmp.Or(group, kv.GatewayGroup), getClass(requests[0], false),
+	permit, err := n.admission.AcquireBatch(ctx, getAdmissionGroup(group), getReadClass(requests[0], false),
 		len(requests), 0)
 	if err != nil {
 		return err

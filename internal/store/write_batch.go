@@ -1,12 +1,10 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 
 	"github.com/zorvanne/cutover/internal/base/version"
-	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/store/serving"
 	"github.com/zorvanne/cutover/kv"
@@ -17,8 +15,7 @@ func (n *Node) ForwardWrites(ctx context.Context, batch *replication.WriteBatch)
 	if err := n.checkRecovered(); err != nil {
 		return nil, err
 	}
-	usage, err := batch.Validate()
-	if err != nil {
+	if _, err := batch.Validate(); err != nil {
 		return nil, err
 	}
 	// The writes take the same route, so the first stands for all.
@@ -27,8 +24,7 @@ func (n *Node) ForwardWrites(ctx context.Context, batch *replication.WriteBatch)
 		Request: attempt.Request, Keyspace: batch.Keyspace}); err != nil {
 		return nil, err
 	}
-	permit, err := n.admission.AcquireBatch(ctx, cmp.Or(attempt.Request.Group, kv.GatewayGroup),
-		admission.ForwardedWrite, usage.WriteCount, usage.ByteCount)
+	permit, err := n.admitWrites(ctx, true, batch.Writes...)
 	if err != nil {
 		return nil, err
 	}
@@ -37,7 +33,7 @@ func (n *Node) ForwardWrites(ctx context.Context, batch *replication.WriteBatch)
 	if results != nil {
 		replySize = results.GetSize()
 	}
-	n.admission.Release(permit, replySize)
+	n.finishWrites(permit, replySize, err != nil && ctx.Err() != nil)
 	return results, err
 }
 

@@ -1,5 +1,7 @@
 package admission
 
+import "time"
+
 // Class separates requests that wait for different things, so that a stall of one class holds up no other.
 type Class uint8
 
@@ -11,7 +13,13 @@ const (
 	// DeferredRead is a Read that has already waited for its client's credit. In one queue with the others, a client
 	// that has a few reads more than its credit would wait several times as long. See journal/deferred-reads.md.
 	DeferredRead
+	// One goroutine of each node applies all writes, renewals included, so the slots of a SlowWrite stand for apply
+	// time. An ExclusiveWrite would take them all, and runs alone. See journal/apply-backlog.md.
+	SlowWrite
+	ExclusiveWrite
 	ForwardedWrite
+	ForwardedSlowWrite
+	ForwardedExclusiveWrite
 	ForwardedRead
 	// A finished request has one of these. One Raft round finishes thousands at once, and a reply is most of their
 	// work.
@@ -19,6 +27,44 @@ const (
 	readReply
 	classCount
 )
+
+const (
+	// applyTimePerCost of applying counts as one small request.
+	applyTimePerCost = 10 * time.Microsecond
+	// A Write takes at most maxFastApplyTime, and a SlowWrite at most maxSlowApplyTime.
+	maxFastApplyTime = 40 * time.Microsecond
+	maxSlowApplyTime = 40 * time.Millisecond
+	slowSlotCount    = Cost(maxSlowApplyTime / applyTimePerCost)
+)
+
+// GetApplyCost returns what applyTime adds to the cost of a write. It is limited, or one write could put its group
+// behind the others for seconds.
+func GetApplyCost(applyTime time.Duration) Cost {
+	if applyTime <= maxFastApplyTime {
+		return 0
+	}
+	return min(Cost(applyTime/applyTimePerCost), slowSlotCount)
+}
+
+// GetWriteClass returns the class of writes whose GetApplyCost sums to applyCost.
+func GetWriteClass(applyCost Cost, isForwarded bool) Class {
+	classes := [...]Class{Write, SlowWrite, ExclusiveWrite}
+	if isForwarded {
+		classes = [...]Class{ForwardedWrite, ForwardedSlowWrite, ForwardedExclusiveWrite}
+	}
+	switch {
+	case applyCost == 0:
+		return classes[0]
+	case applyCost < slowSlotCount:
+		return classes[1]
+	}
+	return classes[2]
+}
+
+// IsExclusive reports whether a node runs only one request of c at a time.
+func (c Class) IsExclusive() bool { return c == ExclusiveWrite || c == ForwardedExclusiveWrite }
+
+func (c Class) isWrite() bool { return c == Write || c >= SlowWrite && c <= ForwardedExclusiveWrite }
 
 func (c Class) isReply() bool { return c >= writeReply }
 
@@ -40,7 +86,7 @@ func GetKind(isWrite bool) Kind {
 	return ReadKind
 }
 
-func (c Class) getKind() Kind { return GetKind(c == Write || c == ForwardedWrite || c == writeReply) }
+func (c Class) getKind() Kind { return GetKind(c.isWrite() || c == writeReply) }
 
 var replyClasses = [KindCount]Class{WriteKind: writeReply, ReadKind: readReply}
 

@@ -55,9 +55,16 @@ func (q *Queue) Acquire(ctx context.Context, group string, class Class, size int
 
 // AcquireBatch is Acquire for requestCount requests of size bytes in all, which start and end together.
 func (q *Queue) AcquireBatch(ctx context.Context, group string, class Class, requestCount, size int) (*Permit, error) {
+	return q.AcquireCost(ctx, group, class, requestCount, GetCost(size))
+}
+
+// AcquireCost is AcquireBatch for requests that cost extraCost more than as many small ones.
+func (q *Queue) AcquireCost(
+	ctx context.Context, group string, class Class, requestCount int, extraCost Cost,
+) (*Permit, error) {
 	permit := &Permit{ExtraCount: int64(requestCount - 1)}
 	q.mutex.Lock()
-	if q.scheduler.Add(permit, group, class, 1+GetCost(size), time.Now) {
+	if q.scheduler.Add(permit, group, class, 1+extraCost, time.Now) {
 		q.unlockAndStart()
 		return permit, nil
 	}
@@ -114,6 +121,13 @@ func (q *Queue) Release(permit *Permit, replySize int) {
 	} else {
 		q.scheduler.Finish(permit, 0)
 	}
+	q.unlockAndStart()
+}
+
+// ReleaseUnanswered ends a request that has no reply. It does not wait.
+func (q *Queue) ReleaseUnanswered(permit *Permit) {
+	q.mutex.Lock()
+	q.scheduler.Finish(permit, 0)
 	q.unlockAndStart()
 }
 

@@ -12,6 +12,8 @@ import (
 // slotCounts bounds the total Cost of the running requests of each class.
 var slotCounts = [classCount]Cost{
 	Write: 2048, Read: 4096, MonotonicRead: 4096, DeferredRead: 4096, ForwardedWrite: 2048, ForwardedRead: 4096,
+	SlowWrite: slowSlotCount, ExclusiveWrite: slowSlotCount,
+	ForwardedSlowWrite: slowSlotCount, ForwardedExclusiveWrite: slowSlotCount,
 	writeReply: math.MaxInt64, readReply: math.MaxInt64,
 }
 
@@ -28,6 +30,7 @@ const (
 // classWeights multiplies the cost that a group is charged. Every node of both clusters applies a write.
 var classWeights = [classCount]Cost{
 	Write: 4, Read: 1, MonotonicRead: 1, DeferredRead: 1, ForwardedWrite: 4, ForwardedRead: 1,
+	SlowWrite: 4, ExclusiveWrite: 4, ForwardedSlowWrite: 4, ForwardedExclusiveWrite: 4,
 }
 
 // MaxQueueDelay is the wait after which a request is shed. A forwarded one never is: its sender's slots bound their
@@ -411,7 +414,7 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 // isWaitingForCommits reports whether f holds writes that lack a slot. The writes that hold the slots are in queues
 // that all nodes share.
 func (s *Scheduler[T]) isWaitingForCommits(f *flow[T]) bool {
-	return (f.class == Write || f.class == ForwardedWrite) && f.waiting.Len() > 0 &&
+	return f.class.isWrite() && f.waiting.Len() > 0 &&
 		(!f.isBacklogged || s.usedSlots[f.class] >= slotCounts[f.class])
 }
 

@@ -15,7 +15,7 @@ const SmallReplyBytes = upstream.SmallReplyBytes
 // readLimits are the values of kv.Request.MaxReplyBytes with which a read is tried. The second holds the largest value.
 var readLimits = [...]int64{SmallReplyBytes, 2 << 20, 16 << 20, 128 << 20, kv.MaxReadReplyBytes}
 
-// Call is what one request holds of an account. Only upstream.RecordReply may run concurrently with its methods.
+// Call is what one request holds of an account. Only RecordUpstreamReply may run concurrently with its methods.
 type Call struct {
 	account                  *Account
 	requestBytes, replyBytes int64
@@ -87,13 +87,14 @@ func convertToMonotonic(ctx context.Context, request *kv.Request, do DoFunc) err
 }
 
 func (c *Call) doRead(ctx context.Context, request *kv.Request, do DoFunc) (*kv.Response, error) {
-	if err := c.reserveReply(ctx, int64(request.GetMaxReplyBytes())); err != nil {
+	if err := c.ReserveReply(ctx, int64(request.GetMaxReplyBytes())); err != nil {
 		return nil, err
 	}
 	return do(ctx, request)
 }
 
-// doWrite cannot know the reply's size before the write takes effect, so it waits between that and the encoding.
+// doWrite cannot know the reply's size before the write takes effect. Unless do has reserved enough for an estimate,
+// it waits between that and the encoding.
 func (c *Call) doWrite(ctx context.Context, request *kv.Request, do DoFunc) (*kv.Response, error) {
 	response, err := do(c.NewWriteContext(ctx), request)
 	if err != nil || response == nil {
@@ -107,19 +108,39 @@ func (c *Call) doWrite(ctx context.Context, request *kv.Request, do DoFunc) (*kv
 	return response, nil
 }
 
-// NewWriteContext returns the context of a write that may be forwarded, for ReserveWriteReply.
+// NewWriteContext returns the context of a write, for FindWrite and ReserveWriteReply.
 func (c *Call) NewWriteContext(ctx context.Context) context.Context {
-	return upstream.NewContext(ctx, &c.upstreamBytes)
+	return upstream.NewContext(ctx, c)
+}
+
+// RecordUpstreamReply implements upstream.Call.
+func (c *Call) RecordUpstreamReply(size int) { c.upstreamBytes.Store(int64(size)) }
+
+// FindWrite returns the call that has made ctx with NewWriteContext, or nil.
+func FindWrite(ctx context.Context) *Call {
+	call, _ := upstream.FindCall(ctx).(*Call)
+	return call
+}
+
+// TryReserveReply reports whether the call holds size bytes for its reply, and takes them if there is room now.
+func (c *Call) TryReserveReply(size int64) bool {
+	if size > c.replyBytes && c.account.TryReserve(Replies, size-c.replyBytes) {
+		c.replyBytes = size
+	}
+	return size <= c.replyBytes
 }
 
 // ReserveWriteReply waits for room for a write's reply of size bytes and keyCount keys, and charges what it holds
 // meanwhile.
 func (c *Call) ReserveWriteReply(ctx context.Context, size int, keyCount int64) error {
+	if int64(size) <= c.replyBytes {
+		return nil
+	}
 	// The keys and values of a local reply are the store's.
 	heldBytes := c.upstreamBytes.Load() + keyCount*kv.KeyValueOverheadBytes
 	c.account.Charge(Requests, heldBytes)
 	c.requestBytes += heldBytes
-	return c.reserveReply(ctx, int64(size))
+	return c.ReserveReply(ctx, int64(size))
 }
 
 func countKeys(result *kv.OpResult) (keyCount int64) {
@@ -136,8 +157,9 @@ func countKeys(result *kv.OpResult) (keyCount int64) {
 	return keyCount
 }
 
-// reserveReply releases the earlier reservation first: calls that held bytes while they wait could deadlock.
-func (c *Call) reserveReply(ctx context.Context, size int64) error {
+// ReserveReply waits for room for a reply of size bytes. It releases the earlier reservation first: calls that held
+// bytes while they wait could deadlock.
+func (c *Call) ReserveReply(ctx context.Context, size int64) error {
 	c.account.Release(Replies, c.replyBytes)
 	c.replyBytes = 0
 	if size <= SmallReplyBytes {

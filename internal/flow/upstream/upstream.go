@@ -2,19 +2,25 @@
 // It keeps the dialing side, which the client library links, independent of package budget.
 package upstream
 
-import (
-	"context"
-	"sync/atomic"
-)
+import "context"
 
 // SmallReplyBytes is the size up to which a reply is not recorded.
 const SmallReplyBytes = 32 << 10
 
-type replyBytesKey struct{}
+// Call is a call that this server serves.
+type Call interface{ RecordUpstreamReply(size int) }
 
-// NewContext returns a context for which RecordReply stores the size in replyBytes.
-func NewContext(ctx context.Context, replyBytes *atomic.Int64) context.Context {
-	return context.WithValue(ctx, replyBytesKey{}, replyBytes)
+type callKey struct{}
+
+// NewContext returns a context for which RecordReply tells call.
+func NewContext(ctx context.Context, call Call) context.Context {
+	return context.WithValue(ctx, callKey{}, call)
+}
+
+// FindCall returns the argument of NewContext, or nil.
+func FindCall(ctx context.Context) Call {
+	call, _ := ctx.Value(callKey{}).(Call)
+	return call
 }
 
 // RecordReply records a reply of size bytes to a request that was sent with ctx.
@@ -22,7 +28,7 @@ func RecordReply(ctx context.Context, size int) {
 	if size <= SmallReplyBytes {
 		return
 	}
-	if replyBytes, found := ctx.Value(replyBytesKey{}).(*atomic.Int64); found {
-		replyBytes.Store(int64(size))
+	if call := FindCall(ctx); call != nil {
+		call.RecordUpstreamReply(size)
 	}
 }

@@ -71,8 +71,7 @@ func (e *execution) addRangeCost(request *kv.RangeRequest) {
 	} else if request.Limit > 0 {
 		pairCount = min(pairCount, request.Limit)
 	}
-	isFiltered := request.MinModRevision|request.MaxModRevision|request.MinCreateRevision|request.MaxCreateRevision != 0
-	if request.Revision <= 0 && (request.CountOnly || request.SortBy == kv.FieldKey && !isFiltered) {
+	if scansOnlyReturnedKeys(request) {
 		scanCount = pairCount
 	}
 	e.cost.pairCount += pairCount
@@ -92,6 +91,11 @@ func (e *execution) addRangeCost(request *kv.RangeRequest) {
 	if request.SortBy == kv.FieldValue && scanCount > 1 {
 		e.cost.scanCount += e.countValueSteps(request) * comparisonCount
 	}
+}
+
+func scansOnlyReturnedKeys(request *kv.RangeRequest) bool {
+	isFiltered := request.MinModRevision|request.MaxModRevision|request.MinCreateRevision|request.MaxCreateRevision != 0
+	return request.Revision <= 0 && (request.CountOnly || request.SortBy == kv.FieldKey && !isFiltered)
 }
 
 // recordHistoryScan notes a scan of keys that meets versions after its revision, and reports whether it fits in a free

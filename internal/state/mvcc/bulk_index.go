@@ -27,6 +27,7 @@ type bucket struct {
 	leasedRecords     []*record
 	digest            uint64
 	keyCount, sizeSum int64
+	maxRecordBytes    int
 }
 
 // buildIndex fills the index, the log and the totals of an empty store. base is in key order, and history in log order.
@@ -40,6 +41,7 @@ func (s *Store) buildIndex(base, history []*record, runSteps StepRunner) {
 		s.digest.Add(built.digest)
 		s.keyCount.Add(built.keyCount)
 		s.liveBytes.Add(built.sizeSum)
+		s.raiseMaxRecordBytes(built.maxRecordBytes)
 		for _, r := range built.leasedRecords {
 			s.addLeaseKey(r)
 		}
@@ -115,6 +117,7 @@ func (b *bucket) buildLeaves(previous []*record) {
 			b.digest += r.hash
 			b.keyCount++
 			b.sizeSum += int64(r.getSize())
+			b.maxRecordBytes = max(b.maxRecordBytes, r.getSize())
 			if r.lease != 0 {
 				b.leasedRecords = append(b.leasedRecords, r)
 			}

@@ -1,0 +1,225 @@
+package mvcc
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"time"
+
+	"github.com/zorvanne/cutover/kv"
+)
+
+// The apply time of each unit of work on a typical server. See journal/apply-backlog.md.
+const (
+	lookupTime   = 500 * time.Nanosecond
+	putTime      = 2 * time.Microsecond
+	deleteTime   = 1200 * time.Nanosecond
+	scanTime     = 125 * time.Nanosecond
+	returnTime   = 400 * time.Nanosecond
+	kibibyteTime = 400 * time.Nanosecond
+	// rangeTime allows for the keys that the writes in progress add to a range after its estimate.
+	rangeTime = 100 * time.Microsecond
+
+	// maxSampleCount bounds the keys of one op that an estimate visits for their sizes.
+	maxSampleCount = 256
+	// A reply that cannot exceed maxUnmeasuredBytes is not worth a visit.
+	maxUnmeasuredBytes = 16 << 10
+	// leaseBucketBits selects one of the counters of leaseKeyCounts.
+	leaseBucketBits = 14
+)
+
+// Estimate predicts the work of a write from this replica's current keys. It affects no result.
+type Estimate struct {
+	// ApplyTime is for how long the write delays all later ones. It errs on the high side.
+	ApplyTime time.Duration
+	// ReplyBytes is the likely kv.OpResult.GetSize, if the branches with the largest replies run.
+	ReplyBytes int64
+}
+
+// estimator visits the ops of one write in execution order.
+type estimator struct {
+	store *Store
+	// putCount and putBytes describe the write's own puts so far, which maxRecordBytes covers too.
+	maxRecordBytes, putCount, putBytes int64
+	sampleCount                        int
+}
+
+// work is what some ops do. scanCount is limited by kv.MaxWriteScanCount, and maxReplyBytes by kv.MaxWriteReplyBytes.
+type work struct {
+	duration                             time.Duration
+	scanCount, replyBytes, maxReplyBytes int64
+}
+
+func (w *work) add(other work) {
+	*w = work{w.duration + other.duration, w.scanCount + other.scanCount, w.replyBytes + other.replyBytes,
+		w.maxReplyBytes + other.maxReplyBytes}
+}
+
+// EstimateWrite takes time in proportion to the size of op, however many keys that covers. It takes no lock.
+func (s *Store) EstimateWrite(op *kv.Op) Estimate {
+	e := estimator{store: s, maxRecordBytes: s.maxRecordBytes.Load()}
+	total := e.estimateOp(op)
+	return Estimate{
+		ApplyTime: total.duration + scanTime*time.Duration(min(total.scanCount, kv.MaxWriteScanCount)) +
+			getCopyTime(min(total.maxReplyBytes, kv.MaxWriteReplyBytes)),
+		ReplyBytes: min(total.replyBytes, kv.MaxWriteReplyBytes),
+	}
+}
+
+// EstimateRevocation is EstimateWrite for DeleteLeaseKeys.
+func (s *Store) EstimateRevocation(id kv.LeaseID) Estimate {
+	return Estimate{ApplyTime: deleteTime * time.Duration(s.getLeaseKeyCounter(id).Load())}
+}
+
+func (s *Store) getLeaseKeyCounter(id kv.LeaseID) *atomic.Int32 {
+	const hashMultiplier = 0x9e3779b97f4a7c15
+	return &s.leaseKeyCounts[uint64(id)*hashMultiplier>>(64-leaseBucketBits)]
+}
+
+// raiseMaxRecordBytes must not run concurrently with itself.
+func (s *Store) raiseMaxRecordBytes(size int) {
+	if int64(size) > s.maxRecordBytes.Load() {
+		s.maxRecordBytes.Store(int64(size))
+	}
+}
+
+func getCopyTime(byteCount int64) time.Duration {
+	return kibibyteTime * time.Duration(byteCount/bytesPerStep)
+}
+
+func (e *estimator) estimateOp(op *kv.Op) (total work) {
+	switch {
+	case op.Put != nil:
+		return e.estimatePut(op.Put)
+	case op.Range != nil:
+		return e.estimateRange(op.Range)
+	case op.Delete != nil:
+		keyCount := e.countKeys(op.Delete.Keys, 0, &total)
+		total.duration += deleteTime * time.Duration(keyCount)
+		if op.Delete.ReturnPrevious {
+			total.add(e.estimateReply(&kv.RangeRequest{Keys: op.Delete.Keys}, keyCount))
+		}
+	case op.Txn != nil:
+		return e.estimateTxn(op.Txn)
+	}
+	return total
+}
+
+func (e *estimator) estimatePut(request *kv.PutRequest) (total work) {
+	if request.ReturnPrevious || request.KeepValue {
+		previous := e.estimateReply(&kv.RangeRequest{Keys: kv.KeyRange{Key: request.Key}}, 1)
+		if request.ReturnPrevious {
+			total = previous
+		}
+		if request.KeepValue {
+			total.duration += getCopyTime(previous.maxReplyBytes)
+		}
+	}
+	total.duration += putTime
+	size := int64(len(request.Key) + len(request.Value))
+	e.putCount, e.putBytes, e.maxRecordBytes = e.putCount+1, e.putBytes+size, max(e.maxRecordBytes, size)
+	return total
+}
+
+func (e *estimator) estimateTxn(txn *kv.TxnRequest) (total work) {
+	for index := range txn.If {
+		compare := &txn.If[index]
+		keyCount := e.countKeys(compare.Keys, 0, &total)
+		total.scanCount += keyCount * (1 + min(int64(len(compare.Value)), e.maxRecordBytes)/bytesPerStep)
+	}
+	var branches [2]work
+	for branch, ops := range [...][]kv.Op{txn.Then, txn.Else} {
+		for index := range ops {
+			branches[branch].add(e.estimateOp(&ops[index]))
+		}
+	}
+	success, failure := &branches[0], &branches[1]
+	total.add(work{max(success.duration, failure.duration), max(success.scanCount, failure.scanCount),
+		max(success.replyBytes, failure.replyBytes), max(success.maxReplyBytes, failure.maxReplyBytes)})
+	return total
+}
+
+// estimateRange follows execution.addRangeCost.
+func (e *estimator) estimateRange(request *kv.RangeRequest) (total work) {
+	scanCount := e.countKeys(request.Keys, request.Revision, &total)
+	pairCount := scanCount
+	if request.CountOnly {
+		pairCount = 0
+	} else if request.Limit > 0 {
+		pairCount = min(pairCount, request.Limit)
+	}
+	if scansOnlyReturnedKeys(request) {
+		scanCount = pairCount
+	}
+	if request.SortBy != kv.FieldKey {
+		scanCount *= int64(max(1, bits.Len64(uint64(pairCount))))
+	}
+	if request.SortBy == kv.FieldValue {
+		scanCount *= 1 + e.maxRecordBytes/bytesPerStep
+	}
+	total.scanCount += min(scanCount, kv.MaxWriteScanCount)
+	total.add(e.estimateReply(request, pairCount))
+	return total
+}
+
+// countKeys bounds the keys that a scan of keys at revision meets, and adds the cost of finding them to total.
+func (e *estimator) countKeys(keys kv.KeyRange, revision kv.Revision, total *work) (keyCount int64) {
+	if keys.IsSingleKey() {
+		total.duration += lookupTime
+		return 1
+	}
+	total.duration += rangeTime
+	defer e.store.beginRead().endRead()
+	e.store.index.traverse(keys, &traversal{
+		skip: func(subtree *node, contained bool) bool {
+			if contained {
+				keyCount += int64(subtree.liveCount.Load())
+			}
+			return contained
+		},
+		visit: func(latest *record) bool {
+			if latest.isLive() {
+				keyCount++
+			}
+			return true
+		},
+	})
+	if revision > 0 {
+		// Any later event may have deleted a key of the range.
+		keyCount += int64(max(0, e.store.log.getEnd()-e.store.log.findPositionAfter(revision)))
+	}
+	return keyCount + e.putCount
+}
+
+// estimateReply measures the first of the pairCount keys that request returns. The others may be as large as any.
+func (e *estimator) estimateReply(request *kv.RangeRequest, pairCount int64) work {
+	pairCount = min(pairCount, kv.MaxWriteReplyBytes/kv.KeyValueOverheadBytes)
+	total := work{
+		duration:      returnTime * time.Duration(pairCount),
+		maxReplyBytes: pairCount * (kv.KeyValueOverheadBytes + e.maxRecordBytes),
+	}
+	if total.maxReplyBytes <= maxUnmeasuredBytes {
+		total.replyBytes = total.maxReplyBytes
+		return total
+	}
+	defer e.store.beginRead().endRead()
+	var visitedCount, visitedBytes int64
+	isComplete := e.store.index.traverse(request.Keys, &traversal{
+		descending: request.Descending,
+		skip:       func(subtree *node, _ bool) bool { return subtree.liveCount.Load() == 0 },
+		visit: func(latest *record) bool {
+			if e.sampleCount == maxSampleCount {
+				return false
+			}
+			e.sampleCount++
+			if latest.isLive() {
+				visitedCount, visitedBytes = visitedCount+1, visitedBytes+int64(latest.getReplySize(request.KeysOnly))
+			}
+			return true
+		},
+	})
+	total.replyBytes = pairCount * max(kv.KeyValueOverheadBytes, visitedBytes/max(visitedCount, 1))
+	if isComplete && request.Revision <= 0 {
+		total.maxReplyBytes = min(total.maxReplyBytes, visitedBytes+e.putBytes)
+	}
+	return total
+}
