@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// MinVoterCount is the number of voters below which none may leave. Two voters tolerate no failure.
+// MinVoterCount is the number of voters of which none may leave. Two voters tolerate no failure, so one of two may.
 const MinVoterCount = 3
 
 // ErrChangeNotReady means that a change of the membership is valid, and may succeed later.
@@ -49,7 +49,7 @@ func ChangePeers(peers []Peer, change Peer) ([]Peer, error) {
 	case peer.Role != change.Role && !isNext:
 		return nil, fmt.Errorf("member %s has the role %v, which cannot change to %v", peer.Name, peer.Role,
 			change.Role)
-	case peer.Role == RoleVoter && isNext && voterCount <= MinVoterCount:
+	case peer.Role == RoleVoter && isNext && (voterCount == MinVoterCount || voterCount == 1):
 		return nil, fmt.Errorf("without %s the cluster would have %d of the %d voters that it needs; add nodes first",
 			peer.Name, voterCount-1, MinVoterCount)
 	}

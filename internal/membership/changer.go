@@ -95,8 +95,10 @@ func (c *Changer) RunChange(ctx context.Context, request Request) (Result, error
 			return Result{}, err
 		}
 	}
-	if err := c.publishTopology(ctx, &observed); err != nil {
-		return Result{}, err
+	if observed.current.Membership.IsChanged {
+		if err := c.publishTopology(ctx, &observed); err != nil {
+			return Result{}, err
+		}
 	}
 	return observed.describeResult(observed.current.Membership, steps), nil
 }

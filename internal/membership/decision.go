@@ -231,7 +231,8 @@ func (o observation) getNextTopology() *kv.Topology {
 	previous := topology.ListNodes(status.Cluster)
 	// The topology's addresses come first, because the operator's may be local to this machine.
 	nodes := status.Membership.SelectVoters(previous, o.listServers())
-	if !status.Membership.IsChanged || slices.Equal(nodes, previous) {
+	// Until the first change, the nodes of an existing topology are the orchestrator's.
+	if !status.Membership.IsChanged && len(previous) > 0 || slices.Equal(nodes, previous) {
 		return nil
 	}
 	topology.IsNodesOnly = topology.IsNodesOnly || topology.Version == 0

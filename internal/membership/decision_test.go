@@ -48,6 +48,9 @@ func TestStepsContinueFromTheMembership(t *testing.T) {
 		{[]replication.NodeRole{voter, voter, voter}, Request{Added: []string{"n9"}}, nil,
 			"add n9 as a learner, make n9 a voter."},
 		{[]replication.NodeRole{voter, voter, voter, learner}, replace, nil, "make n4 a voter, drain n2, remove n2."},
+		{[]replication.NodeRole{voter, voter}, Request{Removed: []string{"n2"}}, nil, "drain n2, remove n2."},
+		{[]replication.NodeRole{voter, voter}, Request{Removed: []string{"n2", "n1"}}, nil, "without n1 the cluster"},
+		{[]replication.NodeRole{voter, voter, voter}, Request{Removed: []string{"n2"}}, nil, "without n2 the cluster"},
 		{[]replication.NodeRole{voter, leaving, voter, voter}, replace, nil, "remove n2."},
 		{[]replication.NodeRole{voter, removed, voter, voter}, replace, inMigration, "."},
 		{[]replication.NodeRole{voter, voter, voter, learner}, Request{Removed: []string{"n4"}}, inMigration,
@@ -120,5 +123,17 @@ func TestTopologyVersionIgnoresOneWrongClock(t *testing.T) {
 	o.current.UnixMicroseconds = 9000e6
 	if version := o.getNextTopology().Version; version != 1000 {
 		t.Errorf("the topology has version %d, expected 1000", version)
+	}
+}
+
+func TestFirstChangeIsPrecededByATopology(t *testing.T) {
+	o := newObservation(replication.NodeVoter, replication.NodeVoter, replication.NodeVoter, replication.NodeVoter)
+	next := o.getNextTopology()
+	if next == nil || len(next.ListNodes("old")) != 4 || !next.IsNodesOnly {
+		t.Fatalf("the topology is %+v, expected one with only the 4 voters", next)
+	}
+	o.current.Control.Topology.Clusters = []kv.ClusterTopology{{Name: "old", Nodes: next.ListNodes("old")[:3]}}
+	if next := o.getNextTopology(); next != nil {
+		t.Errorf("the topology is %+v, expected the orchestrator's to stay", next)
 	}
 }
