@@ -98,17 +98,26 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		WriteSnapshot: func(ctx context.Context, output io.Writer) error {
 			return cluster.WriteBackup(ctx, output, tracker.keyspace, tracker.ListClients()...)
 		},
-		ListAddedURLs: listVoterURLs,
+		ListAddedURLs: func() []string {
+			return append(security.ListURLs(listener, tracker.getTopology().ListGatewayAddresses()...),
+				listVoterURLs()...)
+		},
 		IsRetired: func(siteURL string) bool {
 			if !slices.Contains(sourceURLs, siteURL) {
 				return false
 			}
 			voterURLs := listVoterURLs()
 			return len(voterURLs) > 0 && !slices.Contains(voterURLs, siteURL) ||
-				mayBeRetired(site, tracker.getTargetView(), service.defaultPool.clients[0].GetStatus())
+				isSourceDropped(site.Source.Name, tracker.state.Load(), config.Source.GetView(),
+					service.defaultPool.clients[0].GetStatus().Cluster)
 		},
 		GetName: func(siteURL string) string {
 			for _, known := range ListMembers(site, tracker.getSourceView()) {
+				if security.GetURL(listener, known.Address) == siteURL {
+					return known.Name
+				}
+			}
+			for _, known := range tracker.getTopology().Gateways {
 				if security.GetURL(listener, known.Address) == siteURL {
 					return known.Name
 				}
@@ -126,9 +135,8 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	getStatus := func() *replication.Status {
 		status := &replication.Status{Node: config.Own.Name, Groups: service.listGroupLoads(queue)}
 		status.Serving = service.IsServing()
-		status.ReachesOnlyTarget = len(tracker.getSourceView().GetRecent()) == 0 &&
-			len(tracker.getTargetView().GetRecent()) > 0
 		status.Site, status.LibraryHosts = tracker.state.Load(), service.ListLibraryHosts()
+		status.ReachesOnlyTarget = reachesOnlyTarget(site, status.Site, tracker.ListViews())
 		if site.Source.Version != codec.V1 {
 			// These nodes are in no plan, so nothing else shows that the gateway is in use.
 			status.LibraryHosts = append(status.LibraryHosts, service.counts.listHosts(forwarderName)...)
@@ -186,27 +194,4 @@ func getDataBytes(views []cluster.View) (size int64) {
 		}
 	}
 	return size
-}
-
-// mayBeRetired reports whether the source is retired, or nothing shows that it is not. pool is the status
-// of a client of the pool. A node's status may have any age, because a retire is irreversible.
-func mayBeRetired(site plan.Site, target cluster.View, pool client.Status) bool {
-	isUnknown := pool.Cluster != site.Source.Name
-	for _, node := range target.Nodes {
-		if node.Status == nil {
-			continue
-		}
-		isUnknown = false
-		control := &node.Status.Control
-		// A target that was created as a primary is standalone too, but was never linked.
-		if len(control.Link.Members) == 0 {
-			continue
-		}
-		isInNextMigration := control.Link.GetMember(site.Source.Name).Name == ""
-		if isInNextMigration || control.IsPrimary(site.Target.Name) &&
-			control.Configuration.Mode == replication.ModeStandalone {
-			return true
-		}
-	}
-	return isUnknown
 }

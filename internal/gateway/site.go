@@ -7,6 +7,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/cluster"
+	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -39,9 +40,13 @@ func (t *siteTracker) updateState() {
 	t.state.Store(findSiteState(t.keyspace, t.ListViews()...))
 }
 
-// getSourceView and getTargetView return the elements of ListViews for the clusters of the plan.
+// getSourceView returns the element of ListViews for the source of the plan.
 func (t *siteTracker) getSourceView() cluster.View { return t.ListViews()[0] }
-func (t *siteTracker) getTargetView() cluster.View { return t.ListViews()[1] }
+
+// getTopology returns the newest topology that a node has shown, which may be zero.
+func (t *siteTracker) getTopology() *kv.Topology {
+	return &cmp.Or(t.state.Load(), &replication.Control{}).Topology
+}
 
 // findChangedV1Cluster returns the topology's entry for name if that is a v1 cluster whose members have changed, or
 // else an empty one.
@@ -86,4 +91,35 @@ func findSiteState(keyspace kv.KeyspaceID, views ...cluster.View) *replication.C
 		}
 	}
 	return &site
+}
+
+// reachesOnlyTarget returns replication.Status.ReachesOnlyTarget. The gateway's plan may be that of an earlier
+// migration, whose target is the present source.
+func reachesOnlyTarget(planned plan.Site, state *replication.Control, views []cluster.View) bool {
+	isReached := func(name kv.ClusterName) bool {
+		return slices.ContainsFunc(views, func(view cluster.View) bool {
+			return slices.ContainsFunc(view.GetRecent(), func(status *replication.Status) bool {
+				return status.Cluster == name && name != ""
+			})
+		})
+	}
+	source, target := state.GetLinkedClusters()
+	return !isReached(cmp.Or(source, planned.Source.Name)) && isReached(cmp.Or(target, planned.Target.Name))
+}
+
+// isSourceDropped reports whether the site no longer has the planned source, whose nodes gave view, or nothing shows
+// that it does. poolCluster is the one that serves the gateway's own connections.
+func isSourceDropped(
+	source kv.ClusterName, state *replication.Control, view cluster.View, poolCluster kv.ClusterName,
+) bool {
+	if state == nil {
+		return poolCluster != source
+	}
+	var instance replication.InstanceID
+	for _, node := range view.Nodes {
+		if node.Status != nil && node.Status.Cluster == source {
+			instance = cmp.Or(instance, node.Status.Instance)
+		}
+	}
+	return state.Excludes(source, instance)
 }

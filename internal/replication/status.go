@@ -128,7 +128,8 @@ type Status struct {
 	Site *Control `field:"41" json:"-"`
 	// LibraryHosts counts the sessions of library clients on a gateway or a retired node.
 	LibraryHosts []HostClients `field:"42" json:"library_hosts,omitempty"`
-	// ReachesOnlyTarget is set by a gateway whose bridge gets answers from the target and from no node of the source.
+	// ReachesOnlyTarget is set by a gateway that gets answers from the target and from no node of the source. Those are
+	// Site.GetLinkedClusters, or without a link the clusters of its plan.
 	ReachesOnlyTarget bool `field:"63" json:"-"`
 
 	// Adapter is zero for a node of v1 or v2.

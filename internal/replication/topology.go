@@ -22,7 +22,16 @@ func (c *Control) Excludes(cluster kv.ClusterName, instance InstanceID) bool {
 	if configuration.Epoch == 0 || configuration.Primary == cluster {
 		return false
 	}
-	return configuration.Mode == ModeStandalone || c.Link.GetMember(cluster).Name == ""
+	// A closed link keeps the members of its migration until the next one opens its own, after the attach.
+	return configuration.Mode == ModeStandalone || c.Link.State == LinkNone || c.Link.GetMember(cluster).Name == ""
+}
+
+// GetLinkedClusters returns the members of the latest link, open or closed, or empty names. c may be nil.
+func (c *Control) GetLinkedClusters() (source, target kv.ClusterName) {
+	if c == nil || len(c.Link.Members) != 2 {
+		return "", ""
+	}
+	return c.Link.Members[0].Name, c.Link.Members[1].Name
 }
 
 // Forwarding describes a v1 node's path to the gateways.

@@ -146,7 +146,7 @@ func (s *Service) pollGateways(ctx context.Context, l *link, keyspace kv.Keyspac
 		var poller sync.WaitGroup
 		poller.Go(func() { gateways.Run(pollContext) })
 		for wakeup.Sleep(ctx, tickInterval) && slices.Equal(addresses, s.record.listGatewayAddresses()) {
-			if site := s.mergeAnswers(gateways.GetView().GetRecent(), keyspace); site != nil {
+			if site := s.mergeAnswers(gateways.GetView().Nodes, keyspace); site != nil {
 				l.site.Store(site)
 			}
 		}
@@ -155,14 +155,15 @@ func (s *Service) pollGateways(ctx context.Context, l *link, keyspace kv.Keyspac
 	}
 }
 
-// mergeAnswers records the topologies in statuses, and returns the state with the highest epoch, or nil.
-func (s *Service) mergeAnswers(statuses []*replication.Status, keyspace kv.KeyspaceID) (newest *replication.Control) {
-	for _, status := range statuses {
-		site := status.Site
-		if site == nil || site.Link.Keyspace != keyspace {
+// mergeAnswers records the topologies that gateways report, and returns the state with the highest epoch, or nil.
+func (s *Service) mergeAnswers(gateways []cluster.NodeView, keyspace kv.KeyspaceID) (newest *replication.Control) {
+	for _, view := range gateways {
+		if !view.IsRecent() || view.Status.Site == nil || view.Status.Site.Link.Keyspace != keyspace {
 			continue
 		}
+		site := view.Status.Site
 		s.record.mergeTopology(keyspace, &site.Topology)
+		s.record.recordAnswer(view.Address)
 		if newest == nil || site.Configuration.Epoch > newest.Configuration.Epoch {
 			newest = site
 		}

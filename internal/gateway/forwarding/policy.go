@@ -11,7 +11,7 @@ import (
 // policy decides which side serves a client. Either side gives correct answers, so it affects only availability.
 type policy struct {
 	cluster kv.ClusterName
-	// routes are those of the node's own cluster.
+	// routes is the result of selectRoutes.
 	routes    replication.Routes
 	rules     *etcdconn.Rules
 	isRetired bool
@@ -25,6 +25,14 @@ type policy struct {
 // A later epoch of its own, as after a takeover, overrides that.
 func isRetired(cluster kv.ClusterName, instance replication.InstanceID, own, site *replication.Control) bool {
 	return site != nil && site.Excludes(cluster, instance) && site.Configuration.Epoch > own.Configuration.Epoch
+}
+
+// selectRoutes returns the newer routes of own and of site, which may be nil. A cluster that is being seeded has none.
+func selectRoutes(own, site *replication.Control) replication.Routes {
+	if site != nil && (!own.IsUsable() || site.Configuration.Epoch > own.Configuration.Epoch) {
+		return site.Routes
+	}
+	return own.Routes
 }
 
 func (p *policy) isOtherCluster(name kv.ClusterName) bool { return name != "" && name != p.cluster }

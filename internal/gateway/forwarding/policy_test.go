@@ -2,6 +2,7 @@ package forwarding
 
 import (
 	"log/slog"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -16,12 +17,17 @@ func TestOnlyALaterStateWithoutTheClusterRetiresANode(t *testing.T) {
 		return &replication.Control{
 			Configuration: replication.Configuration{Epoch: epoch, Primary: primary, Mode: mode},
 			Link: replication.Link{
+				State:   replication.LinkFollowing,
 				Members: []replication.Member{{Name: "new"}, {Name: peer, Instance: ownInstance}},
 			},
 		}
 	}
 	reuseName := func(site *replication.Control) *replication.Control {
 		site.Link.Members[1].Instance++
+		return site
+	}
+	closeLink := func(site *replication.Control) *replication.Control {
+		site.Link.State = replication.LinkNone
 		return site
 	}
 	own := newControl(3, "new", replication.ModeSync, "old")
@@ -36,6 +42,7 @@ func TestOnlyALaterStateWithoutTheClusterRetiresANode(t *testing.T) {
 		"retired, and log unreplayed": {
 			&replication.Control{}, newControl(4, "new", replication.ModeStandalone, "old"), true,
 		},
+		"next attach":               {own, closeLink(newControl(5, "new", replication.ModeAsync, "old")), true},
 		"next migration":            {own, newControl(5, "new", replication.ModeAsync, "next"), true},
 		"next target has its name":  {own, reuseName(newControl(5, "new", replication.ModeAsync, "old")), true},
 		"next primary has its name": {own, reuseName(newControl(7, "old", replication.ModeStandalone, "old")), true},
@@ -144,5 +151,54 @@ func TestRecordOfTheEarlierReleaseOpens(t *testing.T) {
 		!slices.Equal(addresses, []string{"gateway:1"}) {
 		t.Errorf("the record has keyspace %d and the gateways %q, expected those of %s", keeper.getKeyspace(),
 			addresses, stored)
+	}
+}
+
+func TestNodeWithoutACopyFollowsTheRoutesOfTheSite(t *testing.T) {
+	newControl := func(phase replication.Phase, epoch replication.Epoch, home kv.ClusterName) *replication.Control {
+		return &replication.Control{
+			Phase: phase, Configuration: replication.Configuration{Epoch: epoch}, Routes: replication.NewRoutes(home, 1),
+		}
+	}
+	site := newControl(replication.PhaseReady, 4, "new")
+	for name, test := range map[string]struct {
+		own         *replication.Control
+		followsSite bool
+	}{
+		"being seeded":  {newControl(replication.PhaseSeeding, 4, ""), true},
+		"earlier epoch": {newControl(replication.PhaseReady, 3, "old"), true},
+		"current":       {newControl(replication.PhaseReady, 4, "old"), false},
+	} {
+		if actual := reflect.DeepEqual(selectRoutes(test.own, site), site.Routes); actual != test.followsSite {
+			t.Errorf("%s: the node follows the site's routes: %t, expected %t", name, actual, test.followsSite)
+		}
+	}
+}
+
+func TestRecordKeepsItsGatewaysUntilANewOneAnswers(t *testing.T) {
+	config := Config{}
+	config.Save = func(contents []byte) error {
+		config.Stored = contents
+		return nil
+	}
+	// Each step starts a new process, which learns of one gateway and gets an answer from one.
+	for index, step := range []struct {
+		listed, answering string
+		expected          []string
+	}{
+		{"first:1", "first:1", []string{"first:1"}},
+		{"mistyped:1", "first:1", []string{"mistyped:1", "first:1"}},
+		{"second:1", "first:1", []string{"second:1", "first:1"}},
+		{"second:1", "second:1", []string{"second:1"}},
+	} {
+		keeper := newRecordKeeper(config)
+		keeper.mergeTopology(0, &replication.Topology{
+			Version: uint64(index + 1), Gateways: []replication.Server{{Address: step.listed}},
+		})
+		keeper.recordAnswer(step.answering)
+		keeper.saveIfChanged()
+		if actual := newRecordKeeper(config).listGatewayAddresses(); !slices.Equal(actual, step.expected) {
+			t.Fatalf("after step %+v the gateways are %q", step, actual)
+		}
 	}
 }

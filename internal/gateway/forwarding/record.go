@@ -3,6 +3,8 @@ package forwarding
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -19,25 +21,31 @@ const FileName = "topology.json"
 type record struct {
 	Keyspace kv.KeyspaceID
 	Topology replication.Topology
+	// PreviousGateways holds the addresses that the node used before those of Topology, until one of the latter has
+	// answered. A plan can name gateways that never run, and only a gateway could tell the node of its correction.
+	PreviousGateways []string
 }
 
 // recordFile is the content of FileName. Damage inside a string leaves valid JSON, and only a higher topology version
 // would replace the record.
 type recordFile struct {
-	Keyspace kv.KeyspaceID   `json:"keyspace"`
-	Topology json.RawMessage `json:"topology"`
+	Keyspace         kv.KeyspaceID   `json:"keyspace"`
+	Topology         json.RawMessage `json:"topology"`
+	PreviousGateways []string        `json:"previous_gateways,omitempty"`
 	// Checksum is nil in a file of v0.3.0.
 	Checksum *uint64 `json:"checksum"`
 }
 
-func (f recordFile) computeChecksum() uint64 { return xxh3.HashSeed(f.Topology, uint64(f.Keyspace)) }
+func (f recordFile) computeChecksum() uint64 {
+	return xxh3.HashSeed(append(slices.Clip(f.Topology), strings.Join(f.PreviousGateways, ",")...), uint64(f.Keyspace))
+}
 
 func encodeRecord(r record) ([]byte, error) {
 	topology, err := json.Marshal(r.Topology)
 	if err != nil {
 		return nil, err
 	}
-	file := recordFile{Keyspace: r.Keyspace, Topology: topology}
+	file := recordFile{Keyspace: r.Keyspace, Topology: topology, PreviousGateways: r.PreviousGateways}
 	file.Checksum = new(file.computeChecksum())
 	return json.Marshal(file)
 }
@@ -50,7 +58,7 @@ func decodeRecord(contents []byte) (r record, err error) {
 	if actual := file.computeChecksum(); file.Checksum != nil && actual != *file.Checksum {
 		return r, fmt.Errorf("the record's checksum is %d, expected %d", actual, *file.Checksum)
 	}
-	r.Keyspace = file.Keyspace
+	r.Keyspace, r.PreviousGateways = file.Keyspace, file.PreviousGateways
 	err = json.Unmarshal(file.Topology, &r.Topology)
 	return r, err
 }
@@ -92,13 +100,32 @@ func (k *recordKeeper) mergeTopology(keyspace kv.KeyspaceID, topology *replicati
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	if keyspace == k.newest.Keyspace && topology.Version > k.newest.Topology.Version {
-		previous := k.newest.Topology.Gateways
+		previous := k.newest.Topology
 		k.newest.Topology = *topology
 		// Without a gateway a retired node serves nobody, and may never learn of a later topology.
 		if len(topology.Gateways) == 0 {
-			k.newest.Topology.Gateways = previous
+			k.newest.Topology.Gateways = previous.Gateways
+		}
+		if addresses := previous.ListGatewayAddresses(); k.newest.PreviousGateways == nil &&
+			!slices.Equal(addresses, k.newest.Topology.ListGatewayAddresses()) {
+			k.newest.PreviousGateways = addresses
 		}
 	}
+}
+
+// recordAnswer notes that the gateway at address has reported the state of the record's keyspace.
+func (k *recordKeeper) recordAnswer(address string) {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if k.newest.PreviousGateways != nil && slices.Contains(k.newest.Topology.ListGatewayAddresses(), address) {
+		k.newest.PreviousGateways = nil
+	}
+}
+
+func (k *recordKeeper) hasPreviousGateways() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return k.newest.PreviousGateways != nil
 }
 
 func (k *recordKeeper) getKeyspace() kv.KeyspaceID {
@@ -110,7 +137,13 @@ func (k *recordKeeper) getKeyspace() kv.KeyspaceID {
 func (k *recordKeeper) listGatewayAddresses() []string {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	return k.newest.Topology.ListGatewayAddresses()
+	addresses := k.newest.Topology.ListGatewayAddresses()
+	for _, address := range k.newest.PreviousGateways {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
 }
 
 func (k *recordKeeper) listEtcdGroups() []kv.EtcdGroup {
@@ -138,7 +171,8 @@ func (k *recordKeeper) saveIfChanged() {
 	newest, saved := k.newest, k.saved
 	k.mutex.Unlock()
 	if newest.Topology.Version == 0 ||
-		newest.Keyspace == saved.Keyspace && newest.Topology.Version == saved.Topology.Version {
+		newest.Keyspace == saved.Keyspace && newest.Topology.Version == saved.Topology.Version &&
+			slices.Equal(newest.PreviousGateways, saved.PreviousGateways) {
 		return
 	}
 	encoded, err := encodeRecord(newest)

@@ -110,8 +110,9 @@ func (s *Service) updateDecision() {
 		s.servedAt = now
 	}
 	if next.link != nil {
-		next.cluster, next.routes = s.config.Cluster, own.Routes
-		next.isRetired = isRetired(s.config.Cluster, s.config.Node.GetInstance(), own, next.link.site.Load())
+		site := next.link.site.Load()
+		next.cluster, next.routes = s.config.Cluster, selectRoutes(own, site)
+		next.isRetired = isRetired(s.config.Cluster, s.config.Node.GetInstance(), own, site)
 		next.isGatewayServing = next.link.pool.IsServing()
 		next.hasBypass = next.isGatewayServing && next.link.getVerifiedAt().After(s.servedAt)
 	}
@@ -221,6 +222,9 @@ func (s *Service) FillStatus(status *replication.Status) {
 		report.Problem = *problem
 	}
 	if current.link != nil {
+		if report.Problem == "" && s.record.hasPreviousGateways() {
+			report.Problem = "no gateway of the newest topology has answered, so the node still uses the previous ones"
+		}
 		report.IsReady = report.Problem == "" && current.isGatewayServing && current.link.isVerified()
 		status.LibraryHosts = current.link.pool.ListLibraryHosts()
 	}

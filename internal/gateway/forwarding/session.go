@@ -73,6 +73,18 @@ func (s *session) CheckWatchLimits(keys kv.KeyRange) *kv.Error {
 	return nil
 }
 
+// HandleTick implements muxserver.TickedSession, for a multiplexed session that returns to the node's store. It must
+// not block, and the next tick repeats it.
+func (s *session) HandleTick() {
+	if !s.mutex.TryLock() {
+		return
+	}
+	defer s.mutex.Unlock()
+	if ticked, isTicked := s.side.(interface{ HandleTick() }); isTicked {
+		ticked.HandleTick()
+	}
+}
+
 // Send implements kv.Session.
 func (s *session) Send(message *kv.SessionMessage) error {
 	s.mutex.Lock()

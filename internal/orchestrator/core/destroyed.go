@@ -87,7 +87,10 @@ func (f *observedSite) findWitness(cluster *observedCluster, destroyed kv.Cluste
 		return fmt.Sprintf("cluster %s reaches it", cluster.Name)
 	}
 	for _, gateway := range f.listRecentGateways() {
-		if isPlanned && other == f.target && gateway.Status.ReachesOnlyTarget {
+		// Until this migration has opened its link, the gateway's target is that of the previous one.
+		_, linkedTarget := gateway.Status.Site.GetLinkedClusters()
+		if isPlanned && other == f.target && gateway.Status.ReachesOnlyTarget &&
+			(linkedTarget == "" || linkedTarget == other.Name) {
 			return "the gateway at " + gateway.Address + " reaches it"
 		}
 	}

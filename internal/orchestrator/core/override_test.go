@@ -177,3 +177,19 @@ func TestOverrideIsRefusedWhileANodeCannotDelayLocks(t *testing.T) {
 	s.target.modifyStatus = nil
 	s.runSteps(step)
 }
+
+func TestGatewayOfThePreviousLinkIsNoWitnessOfTheNextTarget(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("resume")
+	s.target.down = true
+	s.runFor(time.Second)
+	for linkedTarget, isWitness := range map[kv.ClusterName]bool{"old": false, "new": true} {
+		site := &replication.Control{}
+		site.Link.Members = []replication.Member{{Name: "earlier"}, {Name: linkedTarget}}
+		s.views[RoleGateway] = []NodeView{{Status: &replication.Status{ReachesOnlyTarget: true, Site: site}}}
+		f := newObservedSite(s.Site, s.plan.Settings, s.getRecord(), s.views)
+		if witness := f.findWitness(f.source, "new"); (witness != "") != isWitness {
+			t.Errorf("with a link to cluster %s the witness is %q, expected one: %t", linkedTarget, witness, isWitness)
+		}
+	}
+}
