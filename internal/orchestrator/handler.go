@@ -189,7 +189,9 @@ func (s *server) handleSubmission(writer http.ResponseWriter, request *http.Requ
 	refusals := s.reviewSubmission(request.Context(), submission)
 	ctx, cancel := context.WithTimeout(request.Context(), quorumTimeout)
 	defer cancel()
-	err := s.commitEntry(ctx, core.Entry{Origin: origin, Submission: &submission, Refusals: refusals},
+	defersPlan := s.log.getSnapshot().defersPlan(submission, s.node.GetSupportedVersion())
+	err := s.commitEntry(ctx,
+		core.Entry{Origin: origin, Submission: &submission, Refusals: refusals, DefersPlan: defersPlan},
 		func(state core.State) bool {
 			_, found := state.Sites[state.GetOperationSite(submission.Sites[0], submission.ID)].FindProgress(
 				submission.ID)

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
 	"github.com/zorvanne/cutover/internal/network/fault"
@@ -15,8 +16,11 @@ import (
 )
 
 const (
-	// logFormatVersion is the first byte of every log entry and checkpoint. JSON follows it.
+	// logFormatVersion is the first byte of a log entry or a checkpoint. JSON follows it.
 	logFormatVersion = 3
+	// deferredPlanFormatVersion is that of an entry with DefersPlan, and of the checkpoints after it. It stops a
+	// replica of v0.3.0, so the first one is proposed only while every replica is connected and newer.
+	deferredPlanFormatVersion = 4
 	// earlierLogFormatVersion is only read. A leader's claim has logFormatVersion, so it upgrades the log before any
 	// decision.
 	earlierLogFormatVersion = 2
@@ -30,6 +34,13 @@ type logEntry struct {
 	Reach *core.Reach `json:"reach,omitempty"`
 }
 
+func (e logEntry) getFormat() byte {
+	if e.DefersPlan {
+		return deferredPlanFormatVersion
+	}
+	return logFormatVersion
+}
+
 // snapshot is one version of the replicated state.
 type snapshot struct {
 	core.State
@@ -39,6 +50,11 @@ type snapshot struct {
 	replaced chan struct{}
 	// siteReplaced holds, by name, a channel that is closed when that site has another Version.
 	siteReplaced map[string]chan struct{}
+}
+
+// defersPlan returns core.Entry.DefersPlan for submission. supported is the lowest feature version of the replicas.
+func (s *snapshot) defersPlan(submission core.Submission, supported version.Number) bool {
+	return s.format >= deferredPlanFormatVersion || supported >= version.Version5 && s.NeedsDeferredPlan(submission)
 }
 
 // decisionLog applies committed entries to a core.State. It implements consensus.StateMachine.
@@ -94,10 +110,10 @@ func encodeRestart(restart consensus.Restart) []byte {
 }
 
 func decodeRecord(data []byte, value any) error {
-	if len(data) == 0 || data[0] < releasedLogFormatVersion || data[0] > logFormatVersion {
+	if len(data) == 0 || data[0] < releasedLogFormatVersion || data[0] > deferredPlanFormatVersion {
 		return fmt.Errorf(
 			"not an orchestrator record of format %d or earlier; is this the data directory of a node, or of a "+
-				"newer release?", logFormatVersion)
+				"newer release?", deferredPlanFormatVersion)
 	}
 	return json.Unmarshal(data[1:], value)
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
@@ -56,8 +57,8 @@ func TestCheckpointKeepsARunningOperation(t *testing.T) {
 
 func TestUnknownFormatStopsTheReplica(t *testing.T) {
 	log := newDecisionLog(slog.New(slog.DiscardHandler))
-	if log.Apply(1, [][]byte{[]byte("\x04{}")}) == nil || log.Restore(disk.Root{Data: []byte("\x04{}")}) == nil {
-		t.Fatal("format 4 was accepted")
+	if log.Apply(1, [][]byte{[]byte("\x05{}")}) == nil || log.Restore(disk.Root{Data: []byte("\x05{}")}) == nil {
+		t.Fatal("format 5 was accepted")
 	}
 }
 
@@ -147,4 +148,26 @@ func TestNewVersionSignalsOnlyItsSite(t *testing.T) {
 			t.Errorf("site %q is signaled: %t, expected %t", name, isSignaled, expected)
 		}
 	}
+}
+
+func TestFormat4WaitsForEveryReplicaAndAStepThatNeedsIt(t *testing.T) {
+	log := newDecisionLog(slog.New(slog.DiscardHandler))
+	var entry logEntry
+	testsupport.RequireNoError(t, decodeRecord([]byte(submissionEntry), &entry))
+	submitStep := func(id core.OperationID, action core.Action, supported version.Number, expected byte) {
+		t.Helper()
+		entry.Submission.ID, entry.Submission.Step.Action = id, action
+		entry.DefersPlan = log.getSnapshot().defersPlan(*entry.Submission, supported)
+		data, err := encodeRecord(entry.getFormat(), entry)
+		testsupport.RequireNoError(t, errors.Join(err, log.Apply(1, [][]byte{data})))
+		if root, _ := log.Checkpoint()(t.Context(), disk.Root{}); data[0] != expected || root.Data[0] != expected {
+			t.Fatalf("step %s has format %d and its checkpoint %d, expected %d", id, data[0], root.Data[0], expected)
+		}
+		checkRestoreEqualsState(t, log)
+	}
+	submitStep("beside an older replica", core.ActionRun, version.Version4, logFormatVersion)
+	submitStep("under the running plan", core.ActionCancel, version.Version5, logFormatVersion)
+	log = newDecisionLog(log.logger)
+	submitStep("on an idle site", core.ActionRun, version.Version5, deferredPlanFormatVersion)
+	submitStep("while a replica is down", core.ActionCancel, 0, deferredPlanFormatVersion)
 }

@@ -186,7 +186,7 @@ func (s *server) getDriver(site string) (*siteDriver, bool) {
 
 // proposeEntry proposes entry once. It may be lost, so callers repeat it until they see its effect.
 func (s *server) proposeEntry(ctx context.Context, entry logEntry) {
-	data, err := encodeRecord(logFormatVersion, entry)
+	data, err := encodeRecord(entry.getFormat(), entry)
 	if err == nil {
 		s.proposals.recordProposal(time.Now(), s.node.GetState().AppliedIndex)
 		err = s.node.Propose(ctx, data)

@@ -107,6 +107,7 @@ func (t *tick) runCloseLink() {
 			t.reportActivity("waiting for cluster %s to stop depending on the orchestrator for its restarts%s",
 				t.source.Name, t.registrationSender.describeError())
 		} else if !t.waitForCleanup() {
+			t.next.IsCancelled = true
 			t.finishTask("the migration is cancelled, and cluster %s is standalone", t.source.Name)
 		}
 		return

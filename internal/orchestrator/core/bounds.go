@@ -24,7 +24,7 @@ func (f *observedSite) checkMemory() *refusal {
 	count := f.standby.countNodes(func(status *replication.Status) bool {
 		return status.MaxDatabaseBytes > 0 && status.MaxDatabaseBytes <= size
 	})
-	if f.hasCurrentCopy() || f.primary.getLink().State == replication.LinkSeeding || count == 0 {
+	if f.isSeedOpen() || count == 0 {
 		return nil
 	}
 	return refuseTemporarily(

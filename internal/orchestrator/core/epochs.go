@@ -27,6 +27,7 @@ func (t *tick) decideTransition(
 	to := replication.Configuration{Epoch: t.record.Transition.To.Epoch + 1, Primary: primary.Name, Mode: mode}
 	t.next.Transition, t.next.Applied = replication.Transition{Kind: kind, From: from, To: to}, false
 	t.next.Keyspace, t.next.MayLackRollback = t.getKeyspace(), false
+	t.next.IsCancelled = t.record.IsCancelled && mode == replication.ModeStandalone
 	t.decide(DecisionKind(GetTransitionName(kind)), "%s", reason)
 }
 

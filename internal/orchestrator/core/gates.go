@@ -234,8 +234,7 @@ func (f *observedSite) checkDiskSpace() *refusal {
 		return status.FreeDiskBytes >= required || status.Control.Phase != replication.PhaseEmpty &&
 			status.FreeDiskBytes >= required-status.DataBytes
 	})
-	if f.hasCurrentCopy() || f.primary.getLink().State == replication.LinkSeeding ||
-		count >= f.standby.getQuorumSize() {
+	if f.isSeedOpen() || count >= f.standby.getQuorumSize() {
 		return nil
 	}
 	return refuseTemporarily("free disk space, then cutover preflight",

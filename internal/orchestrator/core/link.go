@@ -169,6 +169,15 @@ func (f *observedSite) findSeedReason() string {
 	return ""
 }
 
+// keepsCopy reports whether the standby has a current copy that the operator's seed step would not replace.
+func (f *observedSite) keepsCopy() bool { return f.hasCurrentCopy() && f.findSeedReason() == "" }
+
+// isSeedOpen reports whether the standby holds or is receiving a copy that no seed step would replace. Its memory and
+// disk then include that copy.
+func (f *observedSite) isSeedOpen() bool {
+	return f.findSeedReason() == "" && (f.hasCurrentCopy() || f.primary.getLink().State == replication.LinkSeeding)
+}
+
 func (t *tick) runSeed() {
 	if t.isRetired() {
 		t.finishTask(retiredNote)

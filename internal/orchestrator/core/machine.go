@@ -196,7 +196,7 @@ func (m *Machine) beginTick(input Input) *tick {
 		clear(m.timers)
 		t.elapsed = 0
 	}
-	m.lastTick = input.Now
+	m.lastTick, t.otherName = input.Now, input.State.findOtherName(t.observedSite)
 	if operation := durable.Record.Operation; operation != nil {
 		t.next.Operation = new(*operation)
 		t.output.Progress, _ = durable.FindProgress(operation.ID)

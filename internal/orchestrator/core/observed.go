@@ -18,6 +18,8 @@ type observedSite struct {
 	record       Record
 	// watermark is zero without an orchestrator.
 	watermark Watermark
+	// otherName is the result of State.findOtherName, and empty without an orchestrator.
+	otherName string
 
 	source, target *observedCluster
 	gateways       []NodeView

@@ -215,7 +215,7 @@ func (f *observedSite) describeEffect(task Task) string {
 			f.target.Name)
 	case task.Kind == taskCloseLink:
 		return fmt.Sprintf("stop mirroring to cluster %s", f.target.Name)
-	case f.isRetired(), task.Kind == taskSeed && f.hasCurrentCopy(), task.Kind == taskPromote && f.primary == f.target,
+	case f.isRetired(), task.Kind == taskSeed && f.keepsCopy(), task.Kind == taskPromote && f.primary == f.target,
 		task.Kind == taskMove && f.isRoutedTo(task.Group, f.target):
 		return alreadyDone
 	case task.Kind == taskSeed:

@@ -55,7 +55,7 @@ func (f *observedSite) isSolePrimary(cluster *observedCluster, status *replicati
 
 // checkReconciliation says why the site's current epoch cannot be determined, or returns nil if the clusters can tell.
 func (f *observedSite) checkReconciliation() *refusal {
-	if failed := cmp.Or(f.source.checkSingleInstance(), f.target.checkSingleInstance(),
+	if failed := cmp.Or(f.source.checkSingleInstance(), f.target.checkSingleInstance(), f.checkSingleName(),
 		f.checkPlanIsCurrent()); failed != nil {
 		return failed
 	}

@@ -46,12 +46,16 @@ func (f *observedSite) isUnmigratedSource(status *replication.Status) bool {
 		vacantCount == len(f.target.recent) && vacantCount >= f.target.getQuorumSize()
 }
 
-// isCancelled reports whether the latest step that was not refused is a cancel, after which the orchestrator may be
-// stopped.
+// isCancelled reports whether no seed has followed a cancel, after which the orchestrator may be stopped.
 func (s SiteState) isCancelled() bool {
-	if running := s.Record.Operation; running != nil {
+	if running := s.Record.Operation; running != nil &&
+		(running.Step.Action == ActionCancel || running.hasTask(taskSeed)) {
 		return running.Step.Action == ActionCancel
 	}
+	if s.Record.IsCancelled {
+		return true
+	}
+	// A leader or a replica of v0.3.0 leaves only the history.
 	for _, finished := range slices.Backward(s.History) {
 		if finished.Outcome != OutcomeRefused {
 			return finished.Step.Action == ActionCancel

@@ -53,7 +53,8 @@ func (s State) ReviewSubmission(
 		}
 		if s.Sites[name].hasOtherEndpoints(site.Site) && (submission.ReplacePlan || !submission.Step.isStopping()) {
 			f := newObservedSite(site.Site, site.Settings, site.Record, observation)
-			failed := cmp.Or(f.checkIdentity(), s.checkRename(next, f))
+			f.otherName = next.findOtherName(f)
+			failed := cmp.Or(f.checkIdentity(), s.checkRename(next, f), f.checkSingleName())
 			if stored := s.Sites[name]; !stored.isIdle() {
 				failed = cmp.Or(f.checkMigrationIDIsKept(stored.Site), failed,
 					f.source.checkVersionChange(stored.Site.Source),

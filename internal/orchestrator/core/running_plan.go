@@ -102,7 +102,7 @@ func (s *SiteState) storePlan(submission Submission, planned plan.Site) {
 		s.Record = s.Record.newSuccessor()
 	}
 	if !planned.Source.Equal(s.Site.Source) || !planned.Target.Equal(s.Site.Target) {
-		s.Record.EarlierPlanSeed = s.Record.Seed
+		s.Record.EarlierPlanSeed, s.Record.IsCancelled = s.Record.Seed, false
 	}
 	if s.isRetired() && slices.Contains(submission.SitesWithoutSource, planned.Name) {
 		s.Record.SourceDropEpoch = cmp.Or(s.Record.SourceDropEpoch, s.Record.Transition.To.Epoch)
@@ -233,44 +233,6 @@ func (s State) getStoredSite(submission Submission, planned plan.Site) SiteState
 		return stored
 	}
 	return SiteState{Site: planned, Settings: submission.Plan.ApplyDefaults(), IsInactive: true}
-}
-
-// IdleState is what a step with other clusters has replaced on an idle site.
-type IdleState struct {
-	Site     plan.Site     `json:"site"`
-	Settings plan.Settings `json:"settings"`
-	Record   Record        `json:"record"`
-}
-
-// undoRefusedStep restores site.Replaced, under its own name if the step renamed the site.
-func (s State) undoRefusedStep(site SiteState, hasRestarted bool) (State, SiteState) {
-	restored := site
-	restored.restoreIdleState(hasRestarted)
-	if restored.Site.Name == site.Site.Name {
-		return s, restored
-	}
-	if earlier := s.Sites[restored.Site.Name]; earlier.IsInactive {
-		earlier.Site, earlier.Settings, earlier.Record, earlier.Paused, earlier.IsInactive = restored.Site,
-			restored.Settings, restored.Record, site.Paused, false
-		site.Record, site.Paused, site.IsInactive = site.Record.newSuccessor(), false, true
-		s = s.replaceSite(earlier)
-	}
-	return s, site
-}
-
-// restoreIdleState follows the refusal of the step that replaced s.Replaced.
-func (s *SiteState) restoreIdleState(hasRestarted bool) {
-	current, restored := s.Record, s.Replaced.Record
-	if current.Transition.To.Epoch > restored.Transition.To.Epoch {
-		return // The earlier plan may lack the primary of that epoch.
-	}
-	// A reconciliation under the refused plan has raised both on the clusters.
-	restored.Generation, restored.StepSerial = max(restored.Generation, current.Generation),
-		max(restored.StepSerial, current.StepSerial)
-	if isRetired := restored.Transition.To.Primary == s.Replaced.Site.Target.Name; hasRestarted && !isRetired {
-		restored.IsUnverified, restored.IsResumed = true, false
-	}
-	s.Site, s.Settings, s.Record = s.Replaced.Site, s.Replaced.Settings, restored
 }
 
 // ListActiveSites returns the sorted names of the sites that the orchestrator drives.

@@ -85,8 +85,9 @@ func newSimulation(t failer, siteCount int) *simulation {
 		queue: map[int][]func(){}, results: map[*Machine][]Result{},
 		getDelays: func() []int { return []int{1} }, onDecision: func(Decision) {},
 	}
-	for _, site := range s.plan.Sites {
+	for index, site := range s.plan.Sites {
 		s.sites = append(s.sites, newFakeSite(site, s.now))
+		s.sites[index].source.control.Link.Keyspace += kv.KeyspaceID(100 * index)
 	}
 	s.fakeSite = s.sites[0]
 	s.configurations = map[replication.Epoch]replication.Configuration{1: s.source.control.Configuration}
@@ -290,7 +291,7 @@ func (s *simulation) submitStep(text string) OperationID {
 		observations[planned.Name] = s.sites[slices.Index(submission.Sites, planned.Name)].views
 	}
 	var err error
-	if s.state, err = s.state.Apply(Entry{Submission: &submission,
+	if s.state, err = s.state.Apply(Entry{Submission: &submission, DefersPlan: s.state.NeedsDeferredPlan(submission),
 		Refusals: s.state.ReviewSubmission(s.now, submission, observations)}); err != nil {
 		s.t.Fatalf("submit %s: %v", text, err)
 	}

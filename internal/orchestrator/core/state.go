@@ -47,6 +47,9 @@ type SiteState struct {
 	RunningName string `json:"running_name,omitempty"`
 	// Replaced returns if the running operation is refused. A step that replaces that operation or its plan clears it.
 	Replaced *IdleState `json:"replaced,omitempty"`
+	// IsPlanProvisional is true from a step that stores another plan on an idle site, until a step is accepted under
+	// that plan or the earlier one returns. Only an entry with DefersPlan sets it.
+	IsPlanProvisional bool `json:"is_plan_provisional,omitempty"`
 	// FormerClusters is oldest first. No step, refusal or rename removes one.
 	FormerClusters []FormerCluster `json:"former_clusters,omitempty"`
 	// History holds the latest finished operations, oldest first.
@@ -112,6 +115,9 @@ type Record struct {
 	LacksBaseline bool `json:"lacks_baseline,omitempty"`
 	// MovedRoutes holds the route of each planned group after its latest finished move to the target.
 	MovedRoutes *replication.Routes `json:"moved_routes,omitempty"`
+	// IsCancelled is true from the end of a cancel until the next attach, or a plan with other endpoints. A replica of
+	// v0.3.0 drops it; no entry's effect depends on it.
+	IsCancelled bool `json:"is_cancelled,omitempty"`
 	// LastRecovery describes the latest automatic action.
 	LastRecovery string     `json:"last_recovery,omitempty"`
 	Operation    *Operation `json:"operation,omitempty"`
@@ -168,7 +174,7 @@ type Decision struct {
 	Cause   Cause   `json:"cause,omitempty"`
 }
 
-// Entry is one entry of the log. Exactly one field other than Origin, Refusals and IsFromCopies is set.
+// Entry is one entry of the log. Exactly one of Claim, Submission, Decision, Watermark and Restart is set.
 type Entry struct {
 	Origin Origin `json:"origin,omitzero"`
 	// Claim is the first entry of a leader. Decisions of earlier terms fail after it.
@@ -179,6 +185,9 @@ type Entry struct {
 	Watermark *SiteWatermark `json:"watermark,omitempty"`
 	// Refusals holds, by site, why the leader refuses Submission; see ReviewSubmission.
 	Refusals map[string]string `json:"refusals,omitempty"`
+	// DefersPlan makes the plan of Submission provisional on each idle site. It needs log format 4, because an earlier
+	// replica would keep that plan after a refusal.
+	DefersPlan bool `json:"defers_plan,omitempty"`
 	// Restart records that the orchestrator's quorum has restarted, with too few running replicas to verify its disks.
 	Restart bool `json:"restart,omitempty"`
 	// IsFromCopies accompanies Restart if the quorum has started from copied directories.
@@ -245,6 +254,7 @@ func (s State) applyDecision(decision Decision, origin Origin) (State, error) {
 	}
 	site.Record, site.Paused = decision.Record, site.Paused || decision.Pauses
 	site.Settings.AsyncReverseMirror = site.Settings.AsyncReverseMirror && !decision.PlansSync
+	site.confirmProvisionalPlan(running, decision.Outcome)
 	if site.Replaced != nil && decision.Outcome != "" {
 		if decision.Outcome == OutcomeRefused && running != nil {
 			s, site = s.undoRefusedStep(site, running.PredatesRestart)

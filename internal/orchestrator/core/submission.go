@@ -154,7 +154,7 @@ func (s State) applySubmission(entry Entry) (State, error) {
 		}
 		before := s.Sites[name]
 		var site SiteState
-		s, site = s.submit(submission, index, cmp.Or(conflict, entry.Refusals[name]))
+		s, site = s.submit(submission, index, cmp.Or(conflict, entry.Refusals[name]), entry.DefersPlan)
 		progress, _ := site.FindProgress(submission.ID) // submit records it.
 		changesOnlyHistory := progress.Outcome == OutcomeRefused
 		if changesOnlyHistory && conflict != "" && index > 0 {
@@ -187,7 +187,7 @@ func (s State) applySubmission(entry Entry) (State, error) {
 func (s SiteState) differsOnlyInPause(before SiteState) bool {
 	before.Record.StepSerial, before.Record.IsResumed = s.Record.StepSerial, s.Record.IsResumed
 	return s.Record == before.Record && s.IsInactive == before.IsInactive && s.Replaced == before.Replaced &&
-		len(before.getPlan().ListDifferences(s.getPlan())) == 0
+		s.IsPlanProvisional == before.IsPlanProvisional && len(before.getPlan().ListDifferences(s.getPlan())) == 0
 }
 
 // repeatsImmediateStep reports whether the pause or resume that followed before is the same as the one that made
@@ -202,7 +202,7 @@ func describeHaltedSequence(site string) string {
 
 // submit returns the site at index after submission, and s without any site that it replaces.
 // If reason is not empty, or another check fails, only the site's history changes.
-func (s State) submit(submission Submission, index int, reason string) (State, SiteState) {
+func (s State) submit(submission Submission, index int, reason string, defersPlan bool) (State, SiteState) {
 	planned, _ := submission.Plan.GetSite(submission.Sites[index]) // checkStructure found it.
 	stored := s.getStoredSite(submission, planned)
 	next, site := s, stored
@@ -222,19 +222,29 @@ func (s State) submit(submission Submission, index int, reason string) (State, S
 		})
 		return s, stored
 	}
+	mayBeRefused := stored.isIdle() && !submission.Step.isImmediate()
 	switch running := stored.Record.Operation; {
-	case stored.isIdle() && stored.Record.Transition.To.Epoch > 0 && !submission.Step.isImmediate() &&
-		stored.hasOtherEndpoints(site.Site):
-		site.Replaced = &IdleState{Site: stored.Site, Settings: stored.Settings, Record: stored.Record}
+	case mayBeRefused && defersPlan && stored.IsInactive:
+		site.IsPlanProvisional, site.Replaced = true, nil
+	case mayBeRefused && defersPlan && site.hasOtherPlanThan(stored):
+		site.IsPlanProvisional, site.Replaced = true, stored.newIdleState()
+	case mayBeRefused && stored.Record.Transition.To.Epoch > 0 && stored.hasOtherEndpoints(site.Site):
+		site.Replaced = stored.newIdleState()
 	case running != nil && submission.Step.isImmediate() && !takesPlan:
 		// The running step continues, and may still be refused.
 	case running == nil || !running.Step.isSameAs(submission.Step):
 		site.Replaced = nil
+		if takesPlan && !mayBeRefused || submission.Step.Action == ActionResume {
+			site.IsPlanProvisional = false
+		}
 	}
 	for _, name := range s.ListActiveSites() {
-		if renamed := s.Sites[name]; next.Sites[name].IsInactive && renamed.isIdle() &&
-			renamed.Record.Transition.To.Epoch > 0 && stored.IsInactive && !submission.Step.isImmediate() {
-			site.Replaced = &IdleState{Site: renamed.Site, Settings: renamed.Settings, Record: renamed.Record}
+		switch renamed := s.Sites[name]; {
+		case !next.Sites[name].IsInactive:
+		case !renamed.isIdle():
+			site.IsPlanProvisional = false // No refusal undoes the rename of a migrating site.
+		case renamed.Record.Transition.To.Epoch > 0 && stored.IsInactive && !submission.Step.isImmediate():
+			site.Replaced = renamed.newIdleState()
 		}
 	}
 	site.Record.MayLackPlan = site.Record.MayLackPlan && submission.Step.isStopping()

@@ -11,7 +11,8 @@ import (
 // sendTopology keeps the topology of each cluster that holds the site's keyspace equal to the running plan.
 func (t *tick) sendTopology() {
 	// After a retire, a later epoch belongs to the next migration, whose plan may be another orchestrator's.
-	if t.needsReconciliation() || t.getObservedConfiguration().Epoch > t.record.Transition.To.Epoch {
+	if t.needsReconciliation() || t.getObservedConfiguration().Epoch > t.record.Transition.To.Epoch ||
+		!t.durable.isPlanAccepted() {
 		return
 	}
 	planned, isStored := t.getPlannedTopology()
