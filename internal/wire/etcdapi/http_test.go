@@ -146,7 +146,7 @@ func TestHTTPClientThatNeverReadsIsChargedAndEvicted(t *testing.T) {
 	t.Parallel()
 	f := serveWithBudget(t, startNode(t))
 	// The reply exceeds the pool, and what the kernel buffers.
-	for index := range 12 {
+	for index := range poolBytes/len(largeValue) + 1 {
 		f.put(fmt.Sprint("k", index), largeValue)
 	}
 	conn, err := net.Dial("tcp", f.Endpoints()[0])

@@ -38,7 +38,7 @@ func init() { grpclog.SetLoggerV2(grpclog.NewLoggerV2(io.Discard, io.Discard, io
 
 // NewHandler returns a grpcserver.Server's HTTPHandler.
 func NewHandler() http.Handler {
-	api, routes := newJSONHandler(), http.NewServeMux()
+	api, routes := grpcserver.ConvertRepliesToJSON(newJSONHandler()), http.NewServeMux()
 	routes.Handle("/v3/", api)
 	// Clients of etcd 3.3 use this prefix, which etcd still accepts.
 	routes.HandleFunc("/v3beta/", func(output http.ResponseWriter, request *http.Request) {

@@ -22,6 +22,10 @@ const (
 	listElementBytes = 8
 	// maxDepth is twice that of the deepest valid transaction. Each level takes stack in the decoder.
 	maxDepth = 4 * kv.MaxTxnOps
+	// stackBytesPerLevel is what a goroutine's stack, which grows by doubling, can take for one level of nesting.
+	stackBytesPerLevel = 2 << 10
+	// callOverheadBytes covers the stack for freeLevelCount levels.
+	freeLevelCount = 6
 )
 
 // decompressionSlots bounds the decompressed messages that are not yet charged to a connection.
@@ -46,11 +50,11 @@ func decodeMessage(data []byte, isCompressed bool, message any, reserve func(siz
 		return nil
 	}
 	typed := message.(proto.Message)
-	size, isTooDeep := measureStructure(data, typed.ProtoReflect().Descriptor(), 0)
+	size, depth := measureStructure(data, typed.ProtoReflect().Descriptor(), 0)
 	switch {
-	case isTooDeep:
+	case depth > maxDepth:
 		return rpctypes.ErrGRPCTooManyOps
-	case !reserve(int64(len(data)) + size):
+	case !reserve(int64(len(data)+getStackBytes(depth)) + size):
 		return rpctypes.ErrGRPCRequestTooManyRequests
 	}
 	if err := proto.Unmarshal(data, typed); err != nil {
@@ -75,10 +79,12 @@ func decompressMessage(compressed []byte) (data []byte, err error) {
 	return data, nil
 }
 
-// measureStructure returns what decoding data takes beyond its length. It stops at an invalid field, which the decoder
-// reports.
-func measureStructure(data []byte, message protoreflect.MessageDescriptor, depth int) (size int64, isTooDeep bool) {
-	for isTooDeep = depth > maxDepth; len(data) > 0 && !isTooDeep; {
+func getStackBytes(depth int) int { return stackBytesPerLevel * max(0, depth-freeLevelCount) }
+
+// measureStructure returns what the structs of data take beyond its length, and the depth of the deepest. It stops
+// past maxDepth, and at an invalid field, which the decoder reports.
+func measureStructure(data []byte, message protoreflect.MessageDescriptor, depth int) (size int64, deepest int) {
+	for deepest = depth; len(data) > 0 && deepest <= maxDepth; {
 		number, wireType, tagBytes := protowire.ConsumeTag(data)
 		if tagBytes < 0 {
 			break
@@ -91,13 +97,12 @@ func measureStructure(data []byte, message protoreflect.MessageDescriptor, depth
 		case field == nil:
 		case field.Message() != nil && wireType == protowire.BytesType:
 			nested, _ := protowire.ConsumeBytes(data[tagBytes:])
-			var nestedSize int64
-			nestedSize, isTooDeep = measureStructure(nested, field.Message(), depth+1)
-			size += nestedMessageBytes + nestedSize
+			nestedSize, nestedDepth := measureStructure(nested, field.Message(), depth+1)
+			size, deepest = size+nestedMessageBytes+nestedSize, max(deepest, nestedDepth)
 		case field.IsList():
 			size += listElementBytes * int64(valueBytes)
 		}
 		data = data[tagBytes+valueBytes:]
 	}
-	return size, isTooDeep
+	return size, deepest
 }

@@ -1,6 +1,7 @@
 package grpcserver
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -14,6 +15,8 @@ import (
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/zorvanne/cutover/internal/flow/budget"
 )
@@ -23,8 +26,10 @@ const (
 	MaxBodyBytes = MaxMessageBytes * 3 / 2
 	// bodyCopyCount counts a body, the JSON decoder's buffer, and the message before and after its encoding.
 	bodyCopyCount = 4
-	// replyCopyCount covers a reply's decoded and JSON forms, as a multiple of its encoded size.
-	replyCopyCount = 3
+	// maxJSONDepth also counts the arrays, one of which stands between two transactions.
+	maxJSONDepth = maxDepth * 3 / 2
+	// A larger reply is not decoded, because its structs and its JSON would take up to 20 times its size.
+	maxDecodedReplyBytes = 1 << 10
 	// A body is charged, and a response counts as progress, in steps of httpChunkBytes.
 	httpChunkBytes = 32 << 10
 )
@@ -37,14 +42,26 @@ type httpResponseKey struct{}
 // IsHTTPRequest reports whether the call of ctx serves a request of Server.HTTPHandler, whose input is complete.
 func IsHTTPRequest(ctx context.Context) bool { return ctx.Value(httpResponseKey{}) != nil }
 
+// ConvertRepliesToJSON wraps a handler, within Server.HTTPHandler, that only passes each reply of LocalClient on as
+// JSON, in one Write. It gets an empty message in place of a large one, which the server converts as it sends it.
+func ConvertRepliesToJSON(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(output http.ResponseWriter, request *http.Request) {
+		request.Context().Value(httpResponseKey{}).(*httpResponse).convertsReplies = true
+		handler.ServeHTTP(output, request)
+	})
+}
+
 // httpResponse charges for one HTTP request and its response.
 type httpResponse struct {
 	http.ResponseWriter
 	account      *budget.Account
 	requestBytes int64
-	// reply is the last that LocalClient has returned, and copies the charge for its other forms.
-	reply  *encodedMessage
-	copies budget.Unsent
+	// reply is the last that LocalClient has returned. If undecodedType is set, the handler got an empty message of
+	// that type instead, whose JSON the next Write replaces.
+	reply         *encodedMessage
+	undecodedType protoreflect.MessageDescriptor
+	// convertsReplies is set by ConvertRepliesToJSON.
+	convertsReplies bool
 }
 
 // serveHTTP passes a request of either HTTP version to Server.HTTPHandler.
@@ -57,6 +74,8 @@ func (c *Connection) serveHTTP(output http.ResponseWriter, request *http.Request
 		WriteHTTPError(output, http.StatusRequestEntityTooLarge, err)
 	case errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests):
 		WriteHTTPError(output, http.StatusTooManyRequests, err)
+	case errors.Is(err, rpctypes.ErrGRPCTooManyOps):
+		WriteHTTPError(output, http.StatusBadRequest, err)
 	case err != nil:
 		WriteHTTPError(output, http.StatusBadRequest,
 			status.Errorf(codes.InvalidArgument, "cutover: read the body: %v", err))
@@ -94,6 +113,7 @@ func (r *httpResponse) readBody(input io.Reader) ([]byte, error) {
 	r.account.BeginTransfer()
 	defer r.account.EndTransfer()
 	var body bytes.Buffer
+	var scanner jsonScanner
 	for {
 		count, err := body.ReadFrom(io.LimitReader(input, httpChunkBytes))
 		r.account.RecordProgress(int(count))
@@ -103,27 +123,31 @@ func (r *httpResponse) readBody(input io.Reader) ([]byte, error) {
 		case body.Len() > MaxBodyBytes:
 			return nil, errBodyTooLarge
 		}
-		objectCount := bytes.Count(body.Bytes()[body.Len()-int(count):], []byte("{"))
-		if err := r.reserve(bodyCopyCount*int(count) + objectCount*nestedMessageBytes); err != nil {
+		structureBytes := scanner.measurePart(body.Bytes()[body.Len()-int(count):])
+		if scanner.maxDepth > maxJSONDepth {
+			return nil, rpctypes.ErrGRPCTooManyOps
+		}
+		if err := r.reserve(bodyCopyCount*int(count) + structureBytes); err != nil {
 			return nil, err
 		}
 	}
 }
 
-// holdReply keeps message charged until the next Flush, or the end of the request.
-func (r *httpResponse) holdReply(message *encodedMessage) {
+// holdReply keeps message charged until the next Flush, or the end of the request. It decodes only a small one.
+func (r *httpResponse) holdReply(message *encodedMessage, reply proto.Message) error {
 	r.releaseReply()
 	r.reply = message
-	if size := len(message.data); size > budget.SmallReplyBytes {
-		r.copies = r.account.ChargeUnsent(budget.Replies, replyCopyCount*size)
+	if len(message.data) > maxDecodedReplyBytes && r.convertsReplies {
+		r.undecodedType = reply.ProtoReflect().Descriptor()
+		return nil
 	}
+	return proto.Unmarshal(message.data[prefixBytes:], reply)
 }
 
 func (r *httpResponse) releaseReply() {
 	if r.reply != nil {
 		r.reply.Release()
-		r.copies.Release()
-		r.reply, r.copies = nil, budget.Unsent{}
+		r.reply, r.undecodedType = nil, nil
 	}
 }
 
@@ -132,11 +156,37 @@ func (r *httpResponse) releaseAll() {
 	r.account.Release(budget.Requests, r.requestBytes)
 }
 
-func (r *httpResponse) Write(data []byte) (total int, err error) {
+func (r *httpResponse) Write(data []byte) (int, error) {
+	direct, message := progressWriter{r.ResponseWriter, r.account}, r.undecodedType
+	if message == nil {
+		return direct.Write(data)
+	}
+	r.undecodedType = nil
+	// A stream's message is wrapped in another object.
+	before, after, _ := bytes.Cut(data, []byte("{}"))
+	output := bufio.NewWriterSize(direct, min(len(r.reply.data), httpChunkBytes))
+	_, _ = output.Write(before) // output keeps its first error.
+	if err := writeJSON(output, r.reply.data[prefixBytes:], message); err != nil {
+		return 0, err
+	}
+	_, _ = output.Write(after)
+	if err := output.Flush(); err != nil {
+		return 0, err
+	}
+	return len(data), nil
+}
+
+// progressWriter reports what it writes as the progress of account.
+type progressWriter struct {
+	output  io.Writer
+	account *budget.Account
+}
+
+func (w progressWriter) Write(data []byte) (total int, err error) {
 	for chunk := range slices.Chunk(data, httpChunkBytes) {
-		count, err := r.ResponseWriter.Write(chunk)
+		count, err := w.output.Write(chunk)
 		total += count
-		r.account.RecordProgress(count)
+		w.account.RecordProgress(count)
 		if err != nil {
 			return total, err
 		}

@@ -113,13 +113,11 @@ func (c *localCall) finish(err error) {
 
 // decodeReply leaves message charged until an HTTP request has written it.
 func (c *localCall) decodeReply(message *encodedMessage, reply any) error {
-	err := proto.Unmarshal(message.data[prefixBytes:], reply.(proto.Message))
 	if c.response != nil {
-		c.response.holdReply(message)
-	} else {
-		message.Release()
+		return c.response.holdReply(message, reply.(proto.Message))
 	}
-	return err
+	defer message.Release()
+	return proto.Unmarshal(message.data[prefixBytes:], reply.(proto.Message))
 }
 
 // NewStream implements grpc.ClientConnInterface. The stream lasts until its handler returns, or ctx ends.

@@ -1,0 +1,56 @@
+package etcdapi_test
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+func formatNestedTxn(depth int) string {
+	return strings.Repeat(`{"success":[{"request_txn":`, depth) + "{}" + strings.Repeat("}]}", depth)
+}
+
+func TestDeepJSONIsRefusedBeforeItIsDecoded(t *testing.T) {
+	runForHTTPVersions(t, newNodeService, func(_ *testing.T, c httpClient) {
+		c.requireAnswer("/v3/kv/txn", formatNestedTxn(kv.MaxTxnOps-1), http.StatusOK, `"succeeded":true`)
+		// The decoder would report the missing end instead.
+		c.requireAnswer("/v3/kv/txn", strings.TrimRight(formatNestedTxn(1000), "}]"), http.StatusBadRequest,
+			"too many operations")
+		c.waitUntilUnused()
+	})
+}
+
+// It is not parallel, because it counts the allocations of the whole process.
+func TestLargeJSONReplyAllocatesNoMoreThanItsGRPCForm(t *testing.T) {
+	const keyCount = 20_000
+	c := httpClient{serveWithBudget(t, startNode(t)), &http.Client{Transport: &http.Transport{}}}
+	defer c.client.CloseIdleConnections()
+	for first := 0; first < keyCount; first += 100 {
+		var puts []clientv3.Op
+		for index := range 100 {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("k", first+index), "value"))
+		}
+		_, err := c.Txn(c.ctx).Then(puts...).Commit()
+		testsupport.RequireNoError(t, err)
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	response := c.openRequest("/v3/kv/range", `{"key":"aw==","range_end":"bA=="}`)
+	defer response.Body.Close()
+	size, err := io.Copy(io.Discard, response.Body)
+	testsupport.RequireNoError(t, err)
+	runtime.ReadMemStats(&after)
+	// The gRPC form takes one struct for each key.
+	if count := after.Mallocs - before.Mallocs; size < 80*keyCount || count > 2*keyCount {
+		t.Fatalf("a reply of %d bytes took %d allocations; expected %d keys and at most 2 for each", size, count,
+			keyCount)
+	}
+}
