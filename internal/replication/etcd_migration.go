@@ -14,13 +14,23 @@ const (
 	// plan.
 	EtcdEpochKey = EtcdReservedStart + "epoch"
 	// The value of EtcdEpochKey has its mode at etcdModeOffset. Package protocol defines both, and tests them.
-	etcdModeOffset, firstFencedEtcdMode = 9, 2
+	etcdModeOffset                                              = 9
+	firstFencedEtcdMode, firstLinkedEtcdMode, firstSyncEtcdMode = 2, 3, 5
+	// NearlyFullPercent is the share of a database's limit past which an alert is raised, and an etcd standby that is
+	// far behind is given up.
+	NearlyFullPercent = 85
 )
 
 // RequiresEtcdGateways reports whether epochValue, the value of EtcdEpochKey, belongs to a migration that has not
 // ended. Only its gateways know which cluster is the primary, and keep the leases of both clusters equal.
 func RequiresEtcdGateways(epochValue []byte) bool {
 	return len(epochValue) > etcdModeOffset && epochValue[etcdModeOffset] >= firstFencedEtcdMode
+}
+
+// HasAsyncEtcdLink reports whether epochValue has a standby that may be any number of revisions behind.
+func HasAsyncEtcdLink(epochValue []byte) bool {
+	return len(epochValue) > etcdModeOffset && epochValue[etcdModeOffset] >= firstLinkedEtcdMode &&
+		epochValue[etcdModeOffset] < firstSyncEtcdMode
 }
 
 // IsEtcdMigrationSession reports whether hello, which a v2 node has completed, is that of a process of a migration from

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
@@ -53,4 +54,24 @@ func (v *view) checkEtcdMigration(ctx context.Context) error {
 func isEtcdMigrationChecked(request *kv.Request) bool {
 	deletion := request.Op.Delete
 	return request.Renew == nil && (deletion == nil || string(deletion.Keys.Key) < replication.EtcdReservedStart)
+}
+
+// hasAsyncEtcdLink is true for a view that cannot be read, because a compaction cannot be undone.
+func (v *view) hasAsyncEtcdLink() bool {
+	value, _, err := v.readEtcdEpoch()
+	return err != nil || replication.HasAsyncEtcdLink(value)
+}
+
+// isEtcdMigrationWrite reports whether request is a transaction of a migration from etcd that puts no client's key. A
+// full database accepts it, because it may be the detach without which no read is released. Its keys are few: the
+// epoch, the cursor, and at most two for each lease, whose grant a full database refuses.
+func isEtcdMigrationWrite(ctx context.Context, request *kv.Request) bool {
+	return request.Op.Txn != nil && replication.IsEtcdMigrationCall(ctx) && !putsClientKey(request.Op)
+}
+
+func putsClientKey(operation kv.Op) bool {
+	if txn := operation.Txn; txn != nil {
+		return slices.ContainsFunc(txn.Then, putsClientKey) || slices.ContainsFunc(txn.Else, putsClientKey)
+	}
+	return operation.Put != nil && string(operation.Put.Key) < replication.EtcdReservedStart
 }

@@ -104,6 +104,7 @@ func (n *Node) runCompaction(ctx context.Context) {
 		usage := compaction.Usage{
 			Revision: v.GetVisible().Revision, Compaction: v.GetCompaction(), Limit: v.GetCompactionLimit(),
 			SizeBytes: v.DatabaseBytes, MaxBytes: space.getDatabaseLimit(v.View), RetainedBytes: v.RetainedBytes,
+			HasAsyncEtcdLink: v.hasAsyncEtcdLink(),
 		}
 		if link, peer := &v.Control.Link, &v.Peer.Confirmation; link.State == replication.LinkSeeding &&
 			peer.SeedID == link.SeedID {

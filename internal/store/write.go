@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"time"
 
@@ -71,7 +72,11 @@ func (n *Node) raiseMinRevision(ctx context.Context, request *kv.Request) error 
 }
 
 func (n *Node) writeLocally(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
-	result, err := n.commitWrite(ctx, v, n.newWriteCommand(v.View, request))
+	command := n.newWriteCommand(v.View, request)
+	if isEtcdMigrationWrite(ctx, request) {
+		command.MaxDatabaseBytes = math.MaxInt64
+	}
+	result, err := n.commitWrite(ctx, v, command)
 	if err != nil {
 		return nil, err
 	}

@@ -31,12 +31,7 @@ const (
 	AlertTakeoverBlocked    AlertKind = "takeover_blocked"
 )
 
-const (
-	// nearlyFullPercent is the share of the database's limit past which AlertDatabaseNearlyFull is raised.
-	nearlyFullPercent = 85
-	databaseRemedy    = "delete keys and compact, " +
-		"or restart the nodes with more memory or a higher --max-database-bytes"
-)
+const databaseRemedy = "delete keys and compact, or restart the nodes with more memory or a higher --max-database-bytes"
 
 // Alert is a condition that needs the operator.
 type Alert struct {
@@ -134,7 +129,8 @@ func (f *observedStatus) checkDatabaseHeadroom() *refusal {
 
 func (c *observedCluster) isDatabaseNearlyFull() bool {
 	status := c.getSpaceStatus()
-	return status.MaxDatabaseBytes > 0 && status.DatabaseBytes > status.MaxDatabaseBytes/100*nearlyFullPercent
+	return status.MaxDatabaseBytes > 0 &&
+		status.DatabaseBytes > status.MaxDatabaseBytes/100*replication.NearlyFullPercent
 }
 
 // getSpaceStatus returns the recent status with the least room in its database, or a zero one. Each node applies its

@@ -5,6 +5,7 @@ package compaction
 import (
 	"time"
 
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -32,9 +33,14 @@ type Usage struct {
 	RetainedBytes int64
 	// StagedChunkCount is the standby's progress in its seed, which keeps Limit constant.
 	StagedChunkCount uint64
+	// HasAsyncEtcdLink means that a standby needs history, and that Limit does not show how much.
+	HasAsyncEtcdLink bool
 }
 
 func (u Usage) isUnderPressure() bool {
+	if u.HasAsyncEtcdLink {
+		return u.SizeBytes > u.MaxBytes/100*replication.NearlyFullPercent
+	}
 	return float64(u.SizeBytes) >= pressureShare*float64(u.MaxBytes)
 }
 

@@ -121,3 +121,14 @@ func TestRepeatedSeedCopyIsNoProgress(t *testing.T) {
 		}
 	}
 }
+
+func TestAsyncEtcdLinkDelaysThePressureUntilItsStandbyIsGivenUp(t *testing.T) {
+	for sizeBytes, expected := range map[int64]kv.Revision{85: 0, 86: 5} {
+		policy, start := Policy{MinHistory: time.Second}, time.Unix(1, 0)
+		usage := Usage{Revision: 5, Limit: 5, SizeBytes: sizeBytes, MaxBytes: 100, HasAsyncEtcdLink: true}
+		policy.ChooseRevision(start, usage)
+		if revision := policy.ChooseRevision(start.Add(time.Minute), usage); revision != expected {
+			t.Errorf("a database of %d%% is compacted at revision %d, expected %d", sizeBytes, revision, expected)
+		}
+	}
+}

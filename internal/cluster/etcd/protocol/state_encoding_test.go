@@ -12,5 +12,8 @@ func TestStoreReadsTheModeOfAnEncodedEpoch(t *testing.T) {
 		if actual := replication.RequiresEtcdGateways(encodeValue(epoch)); actual != epoch.RequiresAnchors() {
 			t.Errorf("RequiresEtcdGateways is %t in mode %d, expected RequiresAnchors", actual, mode)
 		}
+		if actual := replication.HasAsyncEtcdLink(encodeValue(epoch)); actual != (epoch.HasLink() && !epoch.IsSync()) {
+			t.Errorf("HasAsyncEtcdLink is %t in mode %d, expected the opposite", actual, mode)
+		}
 	}
 }
