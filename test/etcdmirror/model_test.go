@@ -48,6 +48,8 @@ type model struct {
 	leases     map[int64]modelLease
 	// isFrozen stands for the CORRUPT alarm.
 	isFrozen bool
+	// isFull stands for the NOSPACE alarm.
+	isFull bool
 }
 
 func newModel() *model {
@@ -115,6 +117,9 @@ func (m *model) executeTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if m.isFrozen && !protocol.IsReadOnly(request) {
 		return nil, rpctypes.ErrGRPCCorrupt
 	}
+	if m.isFull && hasPut(request) {
+		return nil, rpctypes.ErrGRPCNoSpace
+	}
 	t := m.beginTransaction()
 	response, err := t.executeBranch(request)
 	if err != nil {
@@ -123,6 +128,12 @@ func (m *model) executeTxn(request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	response.Header = t.getHeader()
 	t.commit()
 	return response, nil
+}
+
+func hasPut(request *pb.TxnRequest) bool {
+	return slices.ContainsFunc(slices.Concat(request.GetSuccess(), request.GetFailure()), func(op *pb.RequestOp) bool {
+		return op.GetRequestPut() != nil || hasPut(op.GetRequestTxn())
+	})
 }
 
 // isFalse evaluates compare on the state before the transaction, also in a nested one.
@@ -230,6 +241,9 @@ func (t *transaction) deleteRange(key, end []byte) int64 {
 func (m *model) grantLease(lease protocol.Lease, now time.Duration) (protocol.Lease, error) {
 	if m.isFrozen {
 		return protocol.Lease{}, rpctypes.ErrGRPCCorrupt
+	}
+	if m.isFull {
+		return protocol.Lease{}, rpctypes.ErrGRPCNoSpace
 	}
 	if _, found := m.leases[lease.ID]; found {
 		return protocol.Lease{}, rpctypes.ErrGRPCLeaseExist

@@ -120,6 +120,16 @@ func (c connection) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRes
 	})
 }
 
+func (c connection) ProposePastQuota(ctx context.Context, request *pb.TxnRequest) error {
+	_, err := call(ctx, c, nil, func(cluster *model) (any, error) {
+		defer func(isFull bool) { cluster.isFull = isFull }(cluster.isFull)
+		cluster.isFull = false
+		_, _ = c.executeTxn(c.side, request)
+		return nil, nil
+	})
+	return err
+}
+
 func (c connection) Grant(ctx context.Context, lease protocol.Lease) (protocol.Lease, error) {
 	origin, _ := ctx.Value(grantCallKey{}).(*grantCall)
 	if origin.hasUnknownOutcome && ctx.Err() == nil {

@@ -121,9 +121,9 @@ type memberSet struct {
 	members    []*member
 	stopProbes context.CancelFunc
 	probers    sync.WaitGroup
-	// peers holds the peer address of each member. It and httpClient are set only in Connections.
-	peers      []string
-	httpClient httpClient
+	// peers holds the peer address of each member. It and the HTTP clients are set only in Connections.
+	peers                  []string
+	httpClient, peerClient httpClient
 
 	mutex sync.Mutex
 	// probed is closed and replaced after each probe.

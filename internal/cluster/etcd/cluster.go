@@ -15,6 +15,9 @@ import (
 // Errors from etcd are gRPC status errors, as in package rpctypes.
 type Cluster interface {
 	Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error)
+	// ProposePastQuota applies a request that Txn has refused for space. Only a later read tells its outcome. It needs
+	// the peer addresses, and lets no other write pass.
+	ProposePastQuota(ctx context.Context, request *pb.TxnRequest) error
 	// Grant lets etcd choose the id if lease.ID is 0.
 	Grant(ctx context.Context, lease protocol.Lease) (protocol.Lease, error)
 	Revoke(ctx context.Context, leaseID int64) error

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/replication"
 )
@@ -138,22 +140,35 @@ func (d *Director) executeSteps(
 }
 
 func (d *Director) executeStep(ctx context.Context, step *protocol.Step) error {
-	side := step.Previous.Side
 	for work := protocol.Work(1); work != 0; work <<= 1 {
 		if err := d.doWork(ctx, step.Work&work, step.Previous.Epoch); err != nil {
 			return err
 		}
 	}
-	response, err := d.Clusters[side].Txn(ctx, step.NewRequest())
-	switch {
-	case err != nil:
-		return err
-	case !response.Succeeded:
-		return fmt.Errorf("%w: the epoch of the %s has changed meanwhile", protocol.ErrRefused, side)
-	case step.Work&protocol.WorkRenewPrimary != 0:
+	err := d.writeStep(ctx, step)
+	if err == nil && step.Work&protocol.WorkRenewPrimary != 0 {
 		d.lastDrain.Store(&drain{step.Next, d.Clock.GetTime()})
 	}
-	return nil
+	return err
+}
+
+// writeStep sends the transaction of step, even to a full cluster: in sync mode its reads may depend on a detach.
+func (s Site) writeStep(ctx context.Context, step *protocol.Step) error {
+	side := step.Previous.Side
+	response, err := s.Clusters[side].Txn(ctx, step.NewRequest())
+	isApplied := err == nil && response.Succeeded
+	if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+		if err := s.Clusters[side].ProposePastQuota(ctx, step.NewRequest()); err != nil {
+			return fmt.Errorf("the %s has reached its quota: %w", side, err)
+		}
+		var state protocol.State
+		state, err = s.ReadState(ctx, side, 0)
+		isApplied = state.Epoch == step.Next
+	}
+	if err == nil && !isApplied {
+		return fmt.Errorf("%w: the epoch of the %s has changed meanwhile", protocol.ErrRefused, side)
+	}
+	return err
 }
 
 func (d *Director) doWork(ctx context.Context, work protocol.Work, epoch protocol.Epoch) error {

@@ -365,11 +365,10 @@ func (i *inspection) checkPeers(ctx context.Context, side protocol.Side) error {
 		i.warn("peers", "cannot check the peer addresses of cluster %s from here: %v", planned.Name, err)
 		return nil
 	}
-	defer transport.client.CloseIdleConnections()
 	for _, inspected := range i.members[side] {
 		if err := transport.probe(ctx, inspected.index, inspected.status.Header); err != nil {
-			i.warn("peers", "the bridges must reach each peer address of cluster %s, and this process cannot: %v",
-				planned.Name, err)
+			i.warn("peers", "the bridges must reach each peer address of cluster %s, and so must the orchestrators "+
+				"once it is full; this process cannot: %v", planned.Name, err)
 			return nil
 		}
 	}

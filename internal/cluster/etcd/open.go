@@ -17,7 +17,6 @@ type Connections struct {
 	siteName    string
 	planned     [2]plan.Cluster
 	httpClients [2]httpClient
-	peerClients []httpClient
 	dial        network.DialFunc
 }
 
@@ -38,18 +37,17 @@ func OpenSite(site plan.Site, dial network.DialFunc) (*Connections, error) {
 		}
 		c.Clusters[side], c.httpClients[side] = c.Clients[side], newHTTPClient(planned.TLS, dial)
 		c.Clients[side].peers, c.Clients[side].httpClient = planned.Peers, c.httpClients[side]
+		c.Clients[side].peerClient = newHTTPClient(planned.PeerTLS, dial)
 	}
 	return c, nil
 }
 
 // Close ends all connections.
 func (c *Connections) Close() {
-	for _, client := range c.peerClients {
-		client.CloseIdleConnections()
-	}
 	for side, client := range c.Clients {
 		if client != nil {
 			c.httpClients[side].CloseIdleConnections()
+			client.peerClient.CloseIdleConnections()
 			client.Close()
 		}
 	}

@@ -28,10 +28,7 @@ const proposalID = 1
 // follower panics when it forwards a proposal with a term. A member that has led in a term never follows in it.
 type ProposalTransport struct {
 	members *Client
-	// peers holds the peer address of each member.
-	peers  []string
-	client httpClient
-	// verifiedID is the last member that was found to advertise its address in peers.
+	// verifiedID is the last member that was found to advertise its planned peer address.
 	verifiedID atomic.Uint64
 }
 
@@ -41,8 +38,7 @@ func (c *Connections) NewProposalTransport(side protocol.Side) (*ProposalTranspo
 	if _, err := planned.PeerTLS.LoadClientConfig(); err != nil {
 		return nil, fmt.Errorf("peer_tls of cluster %s: %w", planned.Name, err)
 	}
-	client := newHTTPClient(planned.PeerTLS, c.dial)
-	return &ProposalTransport{members: c.Clients[side], peers: planned.Peers, client: client}, nil
+	return &ProposalTransport{members: c.Clients[side]}, nil
 }
 
 // Send returns once the leader's Raft node has taken the proposal.
@@ -101,7 +97,7 @@ func (t *ProposalTransport) sendToLeader(ctx context.Context, term uint64, messa
 		}
 		index := slices.Index(t.members.members, selected)
 		if t.verifiedID.Load() != header.MemberId {
-			if err := verifyPeer(ctx, selected, header.MemberId, t.peers[index]); err != nil {
+			if err := verifyPeer(ctx, selected, header.MemberId, t.members.peers[index]); err != nil {
 				return err
 			}
 			t.verifiedID.Store(header.MemberId)
@@ -148,7 +144,8 @@ func (t *ProposalTransport) probe(ctx context.Context, memberIndex int, header *
 }
 
 func (t *ProposalTransport) postMessage(ctx context.Context, memberIndex int, clusterID uint64, body []byte) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, t.client.scheme+t.peers[memberIndex]+"/raft",
+	client, address := t.members.peerClient, t.members.peers[memberIndex]
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, client.scheme+address+"/raft",
 		bytes.NewReader(body))
 	if err != nil {
 		return err
@@ -157,7 +154,7 @@ func (t *ProposalTransport) postMessage(ctx context.Context, memberIndex int, cl
 	// A member accepts a peer whose version is at least its own minimum, and whose minimum is at most its own version.
 	request.Header.Set("X-Server-Version", "3.4.0")
 	request.Header.Set("X-Min-Cluster-Version", "3.0.0")
-	response, err := t.client.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return err
 	}

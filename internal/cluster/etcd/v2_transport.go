@@ -42,11 +42,7 @@ func (c *Connections) NewTransport(side protocol.Side) (Transport, error) {
 	if c.Clients[side].v2Nodes != nil {
 		return &v2Transport{nodes: c.Clients[side], lastID: kv.RequestID{Writer: kv.WriterID(rand.Uint64() | 1)}}, nil
 	}
-	transport, err := c.NewProposalTransport(side)
-	if err == nil {
-		c.peerClients = append(c.peerClients, transport.client)
-	}
-	return transport, err
+	return c.NewProposalTransport(side)
 }
 
 // Send returns once the batch has been applied, or with ErrReplayTooLarge if no v2 cluster would accept a replay.

@@ -43,6 +43,9 @@ func (s Site) verifyHistory(ctx context.Context, side protocol.Side, witnesses .
 		}
 		if err == nil && isReverted {
 			_, err = s.Clusters[side].Txn(ctx, state.NewRevertedRequest())
+			if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+				err = s.Clusters[side].ProposePastQuota(ctx, state.NewRevertedRequest())
+			}
 			return state, errors.Join(fmt.Errorf("%w: the %s had reached revision %d and epoch %d",
 				protocol.ErrReverted, side, witness.Revision, witness.Epoch.GetDecidedEpoch()), err)
 		}
