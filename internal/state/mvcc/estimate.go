@@ -2,7 +2,7 @@ package mvcc
 
 import (
 	"math/bits"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/zorvanne/cutover/kv"
@@ -23,8 +23,8 @@ const (
 	maxSampleCount = 256
 	// A reply that cannot exceed maxUnmeasuredBytes is not worth a visit.
 	maxUnmeasuredBytes = 16 << 10
-	// leaseBucketBits selects one of the counters of leaseKeyCounts.
-	leaseBucketBits = 14
+	// One of leaseSampleDivisor leased keys is counted.
+	leaseSampleDivisor = 32
 )
 
 // Estimate predicts the work of a write from this replica's current keys. It affects no result.
@@ -56,6 +56,7 @@ func (w *work) add(other work) {
 
 // EstimateWrite takes time in proportion to the size of op, however many keys that covers. It takes no lock.
 func (s *Store) EstimateWrite(op *kv.Op) Estimate {
+	defer s.beginRead().endRead()
 	e := estimator{store: s, maxRecordBytes: s.maxRecordBytes.Load()}
 	total := e.estimateOp(op)
 	return Estimate{
@@ -67,12 +68,30 @@ func (s *Store) EstimateWrite(op *kv.Op) Estimate {
 
 // EstimateRevocation is EstimateWrite for DeleteLeaseKeys.
 func (s *Store) EstimateRevocation(id kv.LeaseID) Estimate {
-	return Estimate{ApplyTime: deleteTime * time.Duration(s.getLeaseKeyCounter(id).Load())}
+	s.leaseSample.mutex.Lock()
+	defer s.leaseSample.mutex.Unlock()
+	return Estimate{ApplyTime: deleteTime * leaseSampleDivisor * time.Duration(s.leaseSample.keyCounts[id])}
 }
 
-func (s *Store) getLeaseKeyCounter(id kv.LeaseID) *atomic.Int32 {
-	const hashMultiplier = 0x9e3779b97f4a7c15
-	return &s.leaseKeyCounts[uint64(id)*hashMultiplier>>(64-leaseBucketBits)]
+// leaseSample counts some of each lease's keys, for readers that cannot wait for Store.writeMutex.
+type leaseSample struct {
+	mutex     sync.Mutex
+	keyCounts map[kv.LeaseID]int
+}
+
+// countKey adds change to the count of the lease of r, if r belongs to the sample.
+func (l *leaseSample) countKey(r *record, change int) {
+	if r.hash%leaseSampleDivisor != 0 {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.keyCounts == nil {
+		l.keyCounts = map[kv.LeaseID]int{}
+	}
+	if l.keyCounts[r.lease] += change; l.keyCounts[r.lease] == 0 {
+		delete(l.keyCounts, r.lease)
+	}
 }
 
 // raiseMaxRecordBytes must not run concurrently with itself.
@@ -168,7 +187,6 @@ func (e *estimator) countKeys(keys kv.KeyRange, revision kv.Revision, total *wor
 		return 1
 	}
 	total.duration += rangeTime
-	defer e.store.beginRead().endRead()
 	e.store.index.traverse(keys, &traversal{
 		skip: func(subtree *node, contained bool) bool {
 			if contained {
@@ -201,7 +219,6 @@ func (e *estimator) estimateReply(request *kv.RangeRequest, pairCount int64) wor
 		total.replyBytes = total.maxReplyBytes
 		return total
 	}
-	defer e.store.beginRead().endRead()
 	var visitedCount, visitedBytes int64
 	isComplete := e.store.index.traverse(request.Keys, &traversal{
 		descending: request.Descending,

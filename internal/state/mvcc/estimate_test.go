@@ -54,15 +54,15 @@ func TestEstimateFollowsTheKeysThatAWriteCovers(t *testing.T) {
 }
 
 func TestEstimateOfARevocationFollowsTheLeasesKeys(t *testing.T) {
-	const leaseID, keyCount = 7, 1000
+	const leaseID, keyCount = 7, 10_000
 	store := New()
 	for index := range keyCount {
 		store.Apply([]kv.Event{{KV: kv.KeyValue{Key: formatWideKey(index), Lease: leaseID, Version: 1}}})
 	}
 	requireTime := func(id kv.LeaseID, expected time.Duration) {
 		t.Helper()
-		if actual := store.EstimateRevocation(id).ApplyTime; actual != expected {
-			t.Fatalf("the estimate for lease %d is %v; expected %v", id, actual, expected)
+		if actual := store.EstimateRevocation(id).ApplyTime; (actual - expected).Abs() > expected/5 {
+			t.Fatalf("the estimate for lease %d is %v; expected %v, within a fifth", id, actual, expected)
 		}
 	}
 	requireTime(leaseID, keyCount*deleteTime)

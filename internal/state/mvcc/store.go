@@ -50,6 +50,7 @@ type Store struct {
 	bulkProgress atomic.Uint64
 	// maxRecordBytes is the size of the largest version since the store was created or loaded.
 	maxRecordBytes atomic.Int64
+	leaseSample    leaseSample
 
 	// writerWaiting makes Trim yield writeMutex, which would otherwise favor it for up to 1 ms.
 	writerWaiting atomic.Bool
@@ -69,9 +70,6 @@ type Store struct {
 	slabs        slabTable
 	// relocationAllocator keeps the records that Trim moves, which are rarely written, apart from new ones.
 	relocationAllocator allocator
-
-	// leaseKeyCounts counts the leased keys by a hash of their lease, for readers that cannot wait for writeMutex.
-	leaseKeyCounts [1 << leaseBucketBits]atomic.Int32
 }
 
 // leaseKey orders the current leased keys by lease, then key. In the tree, key is a
@@ -222,7 +220,7 @@ func (s *Store) addLive(r *record) {
 
 func (s *Store) addLeaseKey(r *record) {
 	s.leaseKeys.Set(leaseKey{r.lease, bytes.Clone(r.getKey())})
-	s.getLeaseKeyCounter(r.lease).Add(1)
+	s.leaseSample.countKey(r, 1)
 }
 
 func (s *Store) removeLive(r *record) {
@@ -231,7 +229,7 @@ func (s *Store) removeLive(r *record) {
 	s.liveBytes.Add(-int64(r.getSize()))
 	if r.lease != 0 {
 		s.leaseKeys.Delete(leaseKey{r.lease, r.getKey()})
-		s.getLeaseKeyCounter(r.lease).Add(-1)
+		s.leaseSample.countKey(r, -1)
 	}
 }
 
