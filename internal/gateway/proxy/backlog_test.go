@@ -173,6 +173,33 @@ func TestClientThatNeverReadsBlocksNoReadOfItsGroup(t *testing.T) {
 	}
 }
 
+func TestRepliesThatWaitForMemoryBlockNoWriteOfTheirGroup(t *testing.T) {
+	t.Parallel()
+	// The puts of three sessions cost more slots than a group has.
+	const poolBytes, sessionCount, putCount = 24 << 20, 6, 2
+	node := startNode(t, codec.V2)
+	gateway := startGatewayOn(t, listenOnLoopback(t), budget.Limits{4 * poolBytes, poolBytes, poolBytes},
+		newConfig(node))
+	holder := gateway.budget.OpenAccount(func() {})
+	holder.Charge(budget.Replies, poolBytes)
+	var calls sync.WaitGroup
+	for range sessionCount {
+		waiting, _ := openSession(t, dialGateway(t, gateway.address, nil), node, kv.Hello{})
+		for range putCount {
+			calls.Go(func() {
+				if _, err := waiting.Do(newContext(t), newPut(make([]byte, 1_400_000))); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	defer calls.Wait()
+	defer holder.Close()
+	waitUntil(t, "the node has each put", func() bool { return node.totalCount.Load() == sessionCount*putCount })
+	other, _ := openSession(t, dialGateway(t, gateway.address, nil), node, kv.Hello{})
+	requireEcho(t, other, []byte("value"))
+}
+
 // The gateway would charge the client's account for such a frame, and never release that.
 func TestPingOrMarkerOfASessionEndsItsClient(t *testing.T) {
 	t.Parallel()

@@ -32,7 +32,7 @@ func getClass(class mux.RequestClass) admission.Class {
 // call is a request without a reply. link.mutex guards it.
 type call struct {
 	session *session
-	// ticketCount is the session's counter that includes ticket, or nil if the call has bypassed the backlog.
+	// ticketCount is the session's counter that includes ticket, or nil if the call is not in the backlog.
 	ticket      admission.Ticket[*call]
 	ticketCount *uint8
 	// request has no payload once isSent is true.
@@ -85,6 +85,19 @@ func (k *call) enterBacklog(class admission.Class) bool {
 func (k *call) sendRequest() {
 	k.session.sendToNode(k.request)
 	k.request, k.isSent = mux.Message{}, true
+	if k.session.waitingReplyCount > 0 {
+		k.finishTicket()
+	}
+}
+
+// finishTicket frees the slots of a call that has been sent. link.startWaitingCalls must follow, unless the call has
+// just taken them.
+func (k *call) finishTicket() {
+	if k.isSent && k.ticketCount != nil {
+		k.session.link.backlog.Finish(&k.ticket, 0)
+		*k.ticketCount--
+		k.ticketCount = nil
+	}
 }
 
 // cancelCall reports whether it has passed a FrameCancel to the node, which then ends the call.
@@ -125,13 +138,11 @@ func (s *session) finishCall(id mux.CallID) {
 
 func (k *call) releaseResources() {
 	l, heldBytes := k.session.link, int64(callOverheadBytes)
-	switch {
-	case k.ticket.IsWaiting():
+	if k.ticket.IsWaiting() {
 		l.backlog.Remove(&k.ticket)
 		l.waitingCount--
-	case k.isSent && k.ticketCount != nil:
-		l.backlog.Finish(&k.ticket, 0)
 	}
+	k.finishTicket()
 	if k.ticketCount != nil {
 		*k.ticketCount--
 	}

@@ -30,6 +30,9 @@ func (s *session) handleOffer(id mux.CallID, body mux.Payload) {
 	if s.stopWaits == nil {
 		s.waitContext, s.stopWaits = context.WithCancel(context.Background())
 	}
+	if kind == budget.Replies {
+		s.addWaitingReply()
+	}
 	go func(ctx context.Context) {
 		// An error means that the session or the client's connection is ending.
 		if account.Reserve(ctx, kind, int64(size)) != nil {
@@ -37,12 +40,26 @@ func (s *session) handleOffer(id mux.CallID, body mux.Payload) {
 		}
 		s.link.mutex.Lock()
 		defer s.link.mutex.Unlock()
+		if kind == budget.Replies {
+			s.waitingReplyCount--
+		}
 		if s.isClosing {
 			account.Release(kind, int64(size))
 		} else {
 			s.sendGrant(id, int64(size))
 		}
 	}(s.waitContext)
+}
+
+// addWaitingReply frees the slots of all calls, because the node holds back further replies without offering them.
+func (s *session) addWaitingReply() {
+	if s.waitingReplyCount++; s.waitingReplyCount > 1 {
+		return
+	}
+	for _, sent := range s.calls.ListCalls() {
+		sent.finishTicket()
+	}
+	s.link.startWaitingCalls()
 }
 
 func (s *session) sendGrant(id mux.CallID, size int64) {

@@ -27,6 +27,9 @@ type session struct {
 	isClosing bool
 	// ticketCounts counts the calls of each class in the link's backlog.
 	ticketCounts [admission.MonotonicRead + 1]uint8
+	// waitingReplyCount counts the offered replies that have no room. Meanwhile the session's calls wait for its client
+	// and not for the node, so they hold no slots.
+	waitingReplyCount int
 	// grants holds the bytes that are reserved for each offered message.
 	grants map[mux.CallID]int64
 	// stopWaits, unless nil, ends waitContext, in which offers wait for memory.

@@ -47,12 +47,18 @@ func (t *CallTable[T]) RemoveCall(id CallID) *T {
 	return call
 }
 
-// TakeCalls empties t, and returns the calls that it held.
-func (t *CallTable[T]) TakeCalls() []*T {
+// ListCalls returns the calls in t.
+func (t *CallTable[T]) ListCalls() []*T {
 	calls := slices.Collect(maps.Values(t.others))
 	if t.inline != nil {
 		calls = append(calls, t.inline)
 	}
+	return calls
+}
+
+// TakeCalls empties t, and returns the calls that it held.
+func (t *CallTable[T]) TakeCalls() []*T {
+	calls := t.ListCalls()
 	*t = CallTable[T]{}
 	return calls
 }
