@@ -135,14 +135,49 @@ func (c *Client) reportGatewayArrivals(now time.Time) {
 func (g *gatewayConnection) openSession(
 	_ context.Context, target route.Target, hello kv.Hello, onConnect func(),
 ) (connection, error) {
-	format, err := codec.ParseFormat(target.Protocol)
-	if err != nil {
-		return nil, err
-	}
-	opened, err := g.opened.OpenSession(format, target.Address, hello)
+	opened, err := openGatewaySession(g.opened, target, hello)
 	if err != nil {
 		return nil, err
 	}
 	onConnect()
 	return &socketConnection{Connection: *opened, conn: g.conn}, nil
+}
+
+func openGatewaySession(gateway *wire.Gateway, target route.Target, hello kv.Hello) (*wire.Connection, error) {
+	format, err := codec.ParseFormat(target.Protocol)
+	if err != nil {
+		return nil, err
+	}
+	return gateway.OpenSession(format, target.Address, hello)
+}
+
+// exclusiveConnection is the only session of a connection to a gateway.
+type exclusiveConnection struct {
+	socketConnection
+	gateway *wire.Gateway
+}
+
+func (c *exclusiveConnection) Close() {
+	c.socketConnection.Close()
+	c.gateway.Close()
+}
+
+// newExclusiveOpener returns the openFunc of route.Action.HasOwnConnection.
+func (g *gatewayConnection) newExclusiveOpener(config *Config) openFunc {
+	return func(ctx context.Context, target route.Target, hello kv.Hello, onConnect func()) (connection, error) {
+		var conn net.Conn
+		gateway, err := wire.DialGateway(ctx, g.address, config.newGatewayDialer(func(accepted net.Conn) {
+			conn = accepted
+			onConnect()
+		}), func() {})
+		if err != nil {
+			return nil, err
+		}
+		opened, err := openGatewaySession(gateway, target, hello)
+		if err != nil {
+			gateway.Close()
+			return nil, err
+		}
+		return &exclusiveConnection{socketConnection{Connection: *opened, conn: conn}, gateway}, nil
+	}
 }

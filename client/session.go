@@ -255,15 +255,17 @@ func (c *Client) startSession(action route.Action) {
 	if c.config.followsTopology() && s.gateway == nil {
 		hello.Topology = c.router.GetTopologyCursor()
 	}
-	c.goroutines.Go(func() { c.runSession(ctx, s, hello) })
+	open := c.open
+	if action.HasOwnConnection {
+		open = s.gateway.newExclusiveOpener(&c.config)
+	} else if s.gateway != nil {
+		open = s.gateway.openSession
+	}
+	c.goroutines.Go(func() { c.runSession(ctx, s, open, hello) })
 }
 
 // runSession owns a session's connection from the dial to the close.
-func (c *Client) runSession(ctx context.Context, s *session, hello kv.Hello) {
-	open := c.open
-	if s.gateway != nil {
-		open = s.gateway.openSession
-	}
+func (c *Client) runSession(ctx context.Context, s *session, open openFunc, hello kv.Hello) {
 	opened, err := open(ctx, s.target, hello, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()

@@ -187,3 +187,98 @@ func TestUploadIsWrittenInSmallBatches(t *testing.T) {
 		t.Errorf("the largest write has %d bytes, expected at most 9 KiB", size)
 	}
 }
+
+// slowDownloadConnection reads at most uploadBytesPerSecond, from a queue that accepts all input at once.
+type slowDownloadConnection struct {
+	net.Conn
+	chunks <-chan []byte
+	unread []byte
+}
+
+func newSlowDownloadConnection(connection net.Conn) net.Conn {
+	chunks := make(chan []byte, 1<<14)
+	go func() {
+		defer close(chunks)
+		for {
+			chunk := make([]byte, 4<<10)
+			count, err := connection.Read(chunk)
+			if err != nil {
+				return
+			}
+			chunks <- chunk[:count]
+		}
+	}()
+	return &slowDownloadConnection{Conn: connection, chunks: chunks}
+}
+
+func (c *slowDownloadConnection) Read(buffer []byte) (int, error) {
+	if len(c.unread) == 0 {
+		if c.unread = <-c.chunks; c.unread == nil {
+			return 0, net.ErrClosed
+		}
+		time.Sleep(time.Duration(len(c.unread)) * time.Second / uploadBytesPerSecond)
+	}
+	count := copy(buffer, c.unread)
+	c.unread = c.unread[count:]
+	return count, nil
+}
+
+func TestRenewalPassesABufferedDownloadThroughAGateway(t *testing.T) {
+	testsupport.SkipIfShort(t)
+	t.Parallel()
+	const ttl = 9 * time.Second
+	ctx, site := clienttest.NewContext(t), clienttest.StartSite(t)
+	site.Put("key", strings.Repeat("v", 11*uploadBytesPerSecond))
+	config := client.Config{Gateways: []string{site.StartGateway().Address}}
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		return newSlowDownloadConnection(connection), nil
+	}
+	c := clienttest.StartClient(t, config)
+	lease, err := c.Grant(ctx, ttl)
+	testsupport.RequireNoError(t, err)
+	_, _, err = c.Get(ctx, "key")
+	testsupport.RequireNoError(t, err)
+	select {
+	case <-lease.Lapsed():
+		t.Errorf("a lease with a TTL of %v has lapsed during the download", ttl)
+	default:
+	}
+}
+
+func TestMoveWaitsForASlowUploadOfWatches(t *testing.T) {
+	testsupport.SkipIfShort(t)
+	t.Parallel()
+	ctx, site := clienttest.NewContext(t), clienttest.StartSite(t)
+	site.SetLinked(true)
+	config := site.GetConfig()
+	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := (&net.Dialer{}).DialContext(ctx, "tcp", address)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(config.Clusters[clienttest.Target].Endpoints, address) {
+			return connection, nil
+		}
+		buffered := bufferedConnection{
+			slowUploadConnection{connection}, make(chan []byte, 1024), t.Context().Done(), new(atomic.Int64),
+			new(atomic.Bool),
+		}
+		go buffered.forwardChunks()
+		return buffered, nil
+	}
+	c := clienttest.StartClient(t, config)
+	var watch *client.Watch
+	// The watches take 4 s to upload, in one message.
+	for range 4 * uploadBytesPerSecond >> 10 {
+		var err error
+		watch, err = c.Watch(ctx, kv.SingleKey(strings.Repeat("k", 1<<10)), client.WatchOptions{})
+		testsupport.RequireNoError(t, err)
+	}
+	testsupport.RequireNoError(t, watch.WaitCaughtUp(ctx))
+	site.Assign(clienttest.Target)
+	clienttest.WaitUntil(t, "the target serves", func() bool { return c.GetStatus().Cluster == "target" })
+}

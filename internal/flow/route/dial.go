@@ -247,6 +247,9 @@ func (r *Router) maintainCluster(index int) {
 	}
 	endpoint, found := r.chooseEndpoint(index)
 	if !found {
+		endpoint, found = c.chooseSharedEndpoint()
+	}
+	if !found {
 		return
 	}
 	r.dialEndpoint(index, endpoint)
@@ -278,6 +281,7 @@ func (r *Router) dialEndpoint(index, endpoint int) SessionID {
 	s := &Session{
 		ID: r.lastID, Cluster: index, Endpoint: endpoint, Gateway: r.gateways.getPath(), dialedAt: r.now, usedAt: r.now,
 	}
+	s.hasOwnConnection = r.isRenewalBehindTransfer(s.Gateway)
 	s.initializeDetector()
 	for _, other := range r.sessions {
 		if other.Cluster != index || other.Endpoint != endpoint {
@@ -286,7 +290,8 @@ func (r *Router) dialEndpoint(index, endpoint int) SessionID {
 	}
 	r.sessions = append(r.sessions, s)
 	r.emitAction(Dial, s)
-	r.actions[len(r.actions)-1].Target = c.getTarget(endpoint)
+	dial := &r.actions[len(r.actions)-1]
+	dial.Target, dial.HasOwnConnection = c.getTarget(endpoint), s.hasOwnConnection
 	return s.ID
 }
 
@@ -355,6 +360,16 @@ func (r *Router) chooseEndpoint(index int) (endpoint int, found bool) {
 		}
 	}
 	return 0, false
+}
+
+// chooseSharedEndpoint returns an address that no topology has listed. It may be that of a load balancer, which gives
+// the next connection to another node.
+func (c *cluster) chooseSharedEndpoint() (id int, found bool) {
+	shared := c.endpoints.appendIDs(nil, func(e endpoint) bool { return !e.wasListed && slices.Contains(c.order, e.id) })
+	if len(shared) == 0 {
+		return 0, false
+	}
+	return shared[c.totalDialCount%len(shared)], true
 }
 
 func (r *Router) closeSession(s *Session) {

@@ -157,6 +157,9 @@ func (r *Router) HandleGatewayState(now time.Time, id GatewayID, state GatewaySt
 	c.isOpen = c.isOpen || !c.wasStandby
 	if c.answeredAt.IsZero() {
 		c.answeredAt = now
+		if g := &r.gateways; g.search.isRunning() && g.current != nil && g.current.endpoint != c.endpoint {
+			g.search.hasAlternative = true
+		}
 	}
 }
 

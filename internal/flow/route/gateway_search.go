@@ -51,6 +51,11 @@ type gatewaySearch struct {
 	directCount int
 	// heldUntil delays both the next dial and directAt.
 	heldUntil time.Time
+	// sharedDialCount counts the dials of gatewayRoute.listSharedEndpoints, and sharedDialedAt is the time of the last.
+	sharedDialCount int
+	sharedDialedAt  time.Time
+	// hasAlternative is true once a gateway has answered at another address than that of the current one.
+	hasAlternative bool
 }
 
 func (s *gatewaySearch) isRunning() bool { return !s.startedAt.IsZero() }
@@ -90,7 +95,8 @@ func (r *Router) needsOtherPath() bool {
 		return true
 	}
 	if g.unservedAt.IsZero() {
-		return false
+		// The nodes may be unreachable, so the search lasts until the watches have left a gateway that is shutting down.
+		return g.current != nil && g.current.state.ShouldLeave && r.active != nil && r.active.Gateway == g.current.id
 	}
 	// The watches must be attached again anyway, and a slow gateway may be why they lost their session.
 	if g.isInUse && g.current.state.IsSlow && r.active == nil {
@@ -120,6 +126,7 @@ func (r *Router) searchPath() {
 		r.dialNextGateway()
 		r.hasPassed(r.getNextGatewayDialTime())
 	}
+	r.redialSharedAddress()
 	switch {
 	case g.isInUse && len(r.clusters) > 0 && (g.haveAllFailed() || r.hasPassed(search.directAt)):
 		r.setPath(nil)
@@ -218,12 +225,64 @@ func (r *Router) dialIfUnconnected(endpoint int) (hasDialed bool) {
 	}) {
 		return false
 	}
+	r.dialInSearch(endpoint)
+	return true
+}
+
+// dialInSearch makes room by closing the oldest pending dial, if possible one that no host has accepted.
+func (r *Router) dialInSearch(endpoint int) {
+	g, search := &r.gateways, &r.gateways.search
 	if pending := g.listPendingDials(); len(pending) >= maxPendingGateways {
-		r.closeGateway(pending[0])
+		index := slices.IndexFunc(pending, func(c *gatewayConnection) bool {
+			return !c.isConnected && r.now.Sub(c.dialedAt) >= connectTimeout
+		})
+		r.closeGateway(pending[max(index, 0)])
 	}
 	search.failed = slices.DeleteFunc(search.failed, func(other int) bool { return other == endpoint })
+	if slices.Contains(g.listSharedEndpoints(), endpoint) {
+		search.sharedDialCount, search.sharedDialedAt = search.sharedDialCount+1, r.now
+	}
 	r.dialGateway(endpoint)
-	return true
+}
+
+// listSharedEndpoints returns the addresses that may lead to several gateways: the aliases, or else the only listed one.
+func (g *gatewayRoute) listSharedEndpoints() []int {
+	if g.aliasCount == 0 && g.currentCount == 1 {
+		return g.order[:1]
+	}
+	return g.order[:g.aliasCount]
+}
+
+// redialSharedAddress ignores the connections of that address, because a load balancer may give the next to another
+// gateway. It has its own backoff, so that no number of unreachable listed gateways delays it.
+func (r *Router) redialSharedAddress() {
+	g, search := &r.gateways, &r.gateways.search
+	shared := g.listSharedEndpoints()
+	if len(shared) == 0 || search.dialCount == 0 ||
+		g.current.isLive() && (search.hasAlternative || !slices.Contains(shared, g.current.endpoint)) {
+		return
+	}
+	if r.hasPassed(r.getNextSharedDialTime()) {
+		r.dialInSearch(shared[search.sharedDialCount%len(shared)])
+		r.hasPassed(r.getNextSharedDialTime())
+	}
+}
+
+// getNextSharedDialTime backs off once a load balancer's health check has had time to omit the failed gateway.
+func (r *Router) getNextSharedDialTime() time.Time {
+	g, search := &r.gateways, &r.gateways.search
+	delay := acceptedDialInterval << min(max(search.sharedDialCount-3, 0), 16)
+	switch {
+	case search.sharedDialCount == 0:
+		return time.Time{}
+	case g.current.isLive():
+		delay = min(delay, maxBackgroundBackoff) + r.getSpread(directSpacing, maxDirectSpread)
+	case slices.ContainsFunc(g.connections, func(c *gatewayConnection) bool { return c.isConnected && !c.isOpen }):
+		delay = min(delay, maxPendingBackoff)
+	default:
+		delay = maxUrgentBackoff
+	}
+	return search.sharedDialedAt.Add(time.Duration((0.75 + search.jitter/2) * float64(delay)))
 }
 
 func (r *Router) dialNextGateway() {
@@ -236,10 +295,6 @@ func (r *Router) dialNextGateway() {
 		if r.dialIfUnconnected(g.order[(search.next-1)%len(g.order)]) {
 			break
 		}
-	}
-	// Behind a NAT, no number of listed gateways may delay the return to an alias.
-	if g.aliasCount > 0 && g.aliasCount < len(g.order) && search.dialCount > lostDialCount && !g.current.isLive() {
-		r.dialIfUnconnected(g.order[search.dialCount%g.aliasCount])
 	}
 	search.dialCount++
 	search.dialedAt, search.jitter, search.hasFailed = r.now, r.random.Float64(), false

@@ -1,6 +1,9 @@
 package route
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A renewal that follows a timeout goes to another node, without the other requests. Their stall timeout grows with
 // queues in which a renewal does not wait, and can exceed any TTL. See journal/bugs/bug-overload-loses-live-lease.md.
@@ -39,7 +42,17 @@ func (r *Router) AcquireRenewalSession(now time.Time, avoided SessionID) Session
 
 // canTakeRenewal accepts a nil s.
 func (r *Router) canTakeRenewal(s *Session, avoided SessionID) bool {
-	return r.getRequestHealth(s) == healthServing && s.timedOutSentAt.IsZero() && s.ID != avoided
+	return r.getRequestHealth(s) == healthServing && s.timedOutSentAt.IsZero() && s.ID != avoided &&
+		(s.hasOwnConnection || !r.isRenewalBehindTransfer(s.Gateway))
+}
+
+// isRenewalBehindTransfer reports whether a renewal has timed out during a transfer on the connection to a gateway. The
+// buffers of the path then delay each of its sessions. After any other timeout, a handshake would add to an overload.
+func (r *Router) isRenewalBehindTransfer(id GatewayID) bool {
+	return id != 0 && slices.ContainsFunc(r.sessions, func(s *Session) bool {
+		return s.Gateway == id && !s.timedOutSentAt.IsZero() &&
+			(s.transferDuration > 0 || s.replyFragmentAt.After(s.timedOutSentAt))
+	})
 }
 
 func (r *Router) findRenewalFallback(avoided SessionID) *Session {

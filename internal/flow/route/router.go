@@ -87,7 +87,9 @@ type Action struct {
 	Target Target
 	// IsStandby marks a DialGateway whose connection carries no session before an ActivateGateway.
 	IsStandby bool
-	Report    kv.Report
+	// HasOwnConnection marks a Dial that opens a second connection to the address of Gateway, and ends it at its Close.
+	HasOwnConnection bool
+	Report           kv.Report
 }
 
 // Router is the routing state of one client. It is not safe for concurrent use.

@@ -17,6 +17,8 @@ type Session struct {
 	Cluster, Endpoint int
 	// Gateway is the connection that carries the session, or 0 if it is direct.
 	Gateway GatewayID
+	// hasOwnConnection is Action.HasOwnConnection of its dial.
+	hasOwnConnection bool
 	// Notice is the latest one received.
 	Notice kv.Notice
 

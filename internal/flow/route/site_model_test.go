@@ -18,6 +18,8 @@ const (
 	cutOffTimeout   = 1500 * time.Millisecond
 	// aliasPrefix makes another address of the same server.
 	aliasPrefix = "alias-"
+	// balancerAddress leads to the server that siteModel.selectBackend returns.
+	balancerAddress = "balancer:0"
 )
 
 type modelCluster struct {
@@ -26,6 +28,8 @@ type modelCluster struct {
 	addresses []string
 	// isDown refuses dials, and isLeaderless answers them as not Serving.
 	isDown, isLeaderless bool
+	// isolatedNode answers as not Serving.
+	isolatedNode string
 	// staleNotice and staleTopology, if set, replace the site's.
 	staleNotice   *kv.Notice
 	staleTopology *kv.Topology
@@ -88,6 +92,7 @@ type siteModel struct {
 	deadNode string
 	// isBehindNAT leaves every dial unanswered whose address is no alias.
 	isBehindNAT, isIdle bool
+	selectBackend       func() (address string)
 	// servedAt is the last time at which any cluster had a leader.
 	servedAt time.Time
 
@@ -125,6 +130,10 @@ func (c *modelCluster) describe(prefix string) kv.ClusterTopology {
 		described.Nodes = append(described.Nodes, kv.Server{Address: prefix + address})
 	}
 	return described
+}
+
+func (c *modelCluster) isServing(s *modelSession) bool {
+	return !c.isLeaderless && s.target.Address != c.isolatedNode
 }
 
 // newSiteModel returns a standalone cluster "a" with gateways "g:0" and so on. The caller must call startClient.
@@ -376,7 +385,7 @@ func (m *siteModel) advanceSession(s *modelSession) {
 	}
 	m.router.HandleConnect(s.id)
 	notice := *cmp.Or(c.staleNotice, &m.notice)
-	notice.Cluster, notice.Serving, notice.Keyspace = c.name, !c.isLeaderless, cmp.Or(notice.Keyspace, modelKeyspace)
+	notice.Cluster, notice.Serving, notice.Keyspace = c.name, c.isServing(s), cmp.Or(notice.Keyspace, modelKeyspace)
 	if m.router.IsForeign(notice) {
 		m.failSession(s)
 		return
@@ -423,7 +432,7 @@ func (m *siteModel) advanceRequest() {
 		m.requestSession, m.sentAt = m.router.AcquireSession(m.now, 0), m.now
 		return
 	}
-	if c, _ := m.findNode(s); c == nil || c.isLeaderless {
+	if c, _ := m.findNode(s); c == nil || !c.isServing(s) {
 		if excess := m.now.Sub(m.sentAt) - m.router.GetCheckDelay(s.id); excess >= 0 && excess < tickInterval {
 			m.stepRouter()
 		}
@@ -496,6 +505,9 @@ func (m *siteModel) executeAction(action Action) {
 	m.requireTrue(s != nil || action.Session == 0 || action.Kind == Dial, "action %+v names a closed session", action)
 	m.requireTrue(index >= 0 || action.Gateway == 0 || action.Kind == DialGateway, "action %+v names a closed gateway",
 		action)
+	if action.Target.Address == balancerAddress {
+		action.Target.Address = aliasPrefix + m.selectBackend()
+	}
 	switch action.Kind {
 	case DialGateway:
 		if action.IsStandby {

@@ -111,6 +111,10 @@ func (c *Client) endLocally(reason *kv.Error) bool {
 	c.err = reason
 	c.mutex.Unlock()
 	close(c.done)
+	if c.id != 0 {
+		// The caller repeats its requests on another session, which may share this connection.
+		c.outbox.DropSession(c.id)
+	}
 	c.updateArrived.Send()
 	for _, call := range calls {
 		c.finishCall(call, callResult{frameType: FrameClose})

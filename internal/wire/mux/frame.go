@@ -41,7 +41,7 @@ const (
 	FrameCredit
 	// FramePing asks the server for a FramePong: none.
 	FramePing
-	// FramePong answers FramePing, or with a call's ID reports that its request is still arriving: none.
+	// FramePong answers FramePing, or with a call's ID or SessionMessageID reports that an upload is arriving: none.
 	FramePong
 	// FrameMarker is echoed by the server as soon as it arrives; see uploadWindow: none.
 	FrameMarker
@@ -57,6 +57,9 @@ const (
 
 // CallID identifies a call on a connection. It is 0 in messages that belong to no call.
 type CallID uint64
+
+// SessionMessageID stands for a FrameSession in a FramePong. Every release takes any ID but 0 as an upload's progress.
+const SessionMessageID CallID = 1
 
 // SessionID identifies a session of a multiplexed connection. The client reuses none before the server's FrameClose.
 // It is 0 in the connection's own messages, and in all messages of any other connection.

@@ -15,6 +15,8 @@ const (
 	batchBytes        = 64 << 10
 	fragmentsPerBatch = 4
 	maxSpareBytes     = 16 << 10
+	// maxNormalTransfers leaves one of maxOpenTransfers to a priority message.
+	maxNormalTransfers = maxOpenTransfers - 1
 )
 
 // Message is an encoded outgoing message.
@@ -103,8 +105,8 @@ type transfer struct {
 	followers []Message
 }
 
-// scheduler decides the order of a connection's outgoing frames. Priority messages go
-// first, then other small ones; large ones take turns, a fragment at a time.
+// scheduler decides the order of a connection's outgoing frames. Small priority messages go first, then large ones in
+// their order, and then other small ones. Other large ones take turns, a fragment at a time.
 // Messages that have the same orderKey and no priority stay in order.
 type scheduler struct {
 	// encoder is the Transport. A method value would be one more object to miss in the cache.
@@ -118,22 +120,26 @@ type scheduler struct {
 	window *uploadWindow
 
 	priority, normal fifo.Queue[Message]
-	// The first maxOpenTransfers elements of transfers are in progress.
-	transfers      []*transfer
-	transfersByKey map[orderKey]*transfer
-	turn           int
-	queuedBytes    int
+	// The first element of priorityTransfers and the first maxNormalTransfers of transfers are in progress.
+	priorityTransfers, transfers []*transfer
+	transfersByKey               map[orderKey]*transfer
+	turn                         int
+	queuedBytes                  int
 	// These count the bytes of a batch that was interrupted. The next continues it, so that neither kind starves the
 	// other.
 	roundMessageBytes, roundFragmentBytes int
 }
 
 func (s *scheduler) isEmpty() bool {
-	return s.priority.IsEmpty() && s.normal.IsEmpty() && len(s.transfers) == 0
+	return !s.hasPriorityMessage() && s.normal.IsEmpty() && len(s.transfers) == 0
+}
+
+func (s *scheduler) hasPriorityMessage() bool {
+	return !s.priority.IsEmpty() || len(s.priorityTransfers) > 0
 }
 
 func (s *scheduler) canFillBatch() bool {
-	return !s.priority.IsEmpty() || !s.isEmpty() && s.window.isOpen()
+	return s.hasPriorityMessage() || !s.isEmpty() && s.window.isOpen()
 }
 
 func (s *scheduler) addMessage(next Message) {
@@ -156,6 +162,10 @@ func (s *scheduler) fillBatch(batch []byte) []byte {
 	for len(batch) < batchBytes && !s.priority.IsEmpty() {
 		batch = s.startMessage(batch, s.priority.PopFront())
 	}
+	fragmentBytes := cmp.Or(s.fragmentBytes, MaxFragmentBytes)
+	if len(s.priorityTransfers) > 0 {
+		return s.appendFragment(batch, &s.priorityTransfers, 0, fragmentBytes)
+	}
 	priorityEnd := len(batch)
 	hasRoom := func() bool {
 		return s.window.isOpen() && (s.fragmentBytes == 0 || len(batch)-priorityEnd < s.fragmentBytes)
@@ -170,13 +180,13 @@ func (s *scheduler) fillBatch(batch []byte) []byte {
 		}
 		s.roundMessageBytes += len(batch) - start
 	}
-	fragmentBytes := cmp.Or(s.fragmentBytes, MaxFragmentBytes)
 	for ; s.roundFragmentBytes < fragmentsPerBatch*MaxFragmentBytes &&
 		len(s.transfers) > 0; s.roundFragmentBytes += fragmentBytes {
 		if !hasRoom() {
 			return batch
 		}
-		batch = s.appendFragment(batch, fragmentBytes)
+		s.turn = (s.turn + 1) % min(len(s.transfers), maxNormalTransfers)
+		batch = s.appendFragment(batch, &s.transfers, s.turn, fragmentBytes)
 	}
 	s.roundMessageBytes, s.roundFragmentBytes = 0, 0
 	return batch
@@ -206,13 +216,17 @@ func (s *scheduler) startMessage(batch []byte, next Message) []byte {
 	}
 	started := &transfer{Message: next}
 	s.transfersByKey[next.getOrderKey()] = started
-	s.transfers = append(s.transfers, started)
+	if next.Priority {
+		s.priorityTransfers = append(s.priorityTransfers, started)
+	} else {
+		s.transfers = append(s.transfers, started)
+	}
 	return batch
 }
 
-func (s *scheduler) appendFragment(batch []byte, fragmentBytes int) []byte {
-	s.turn = (s.turn + 1) % min(len(s.transfers), maxOpenTransfers)
-	current := s.transfers[s.turn]
+// appendFragment appends the next fragment of the transfer at index, and removes that from transfers after its last.
+func (s *scheduler) appendFragment(batch []byte, transfers *[]*transfer, index, fragmentBytes int) []byte {
+	current := (*transfers)[index]
 	block := current.getBytes(current.offset)
 	size := min(len(block), fragmentBytes)
 	current.offset += size
@@ -221,7 +235,7 @@ func (s *scheduler) appendFragment(batch []byte, fragmentBytes int) []byte {
 		Frame{Header: current.Header, Remaining: uint64(remaining), Payload: block[:size]}, current.Priority)
 	current.recordFrame(size, remaining == 0)
 	if remaining == 0 {
-		s.transfers = slices.Delete(s.transfers, s.turn, s.turn+1)
+		*transfers = slices.Delete(*transfers, index, index+1)
 		delete(s.transfersByKey, current.getOrderKey())
 		s.normal.PushFront(current.followers)
 		s.finishMessage(current.Message)
@@ -246,7 +260,7 @@ func (s *scheduler) dropSession(id SessionID) {
 	}
 	s.priority.DeleteFunc(isDropped)
 	s.normal.DeleteFunc(isDropped)
-	s.transfers = slices.DeleteFunc(s.transfers, func(t *transfer) bool {
+	isTransferDropped := func(t *transfer) bool {
 		t.followers = slices.DeleteFunc(t.followers, isDropped)
 		if t.offset > 0 || !isDropped(t.Message) {
 			return false
@@ -254,5 +268,7 @@ func (s *scheduler) dropSession(id SessionID) {
 		delete(s.transfersByKey, t.getOrderKey())
 		s.normal.PushFront(t.followers)
 		return true
-	})
+	}
+	s.priorityTransfers = slices.DeleteFunc(s.priorityTransfers, isTransferDropped)
+	s.transfers = slices.DeleteFunc(s.transfers, isTransferDropped)
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 )
@@ -163,5 +164,35 @@ func TestDroppedSessionKeepsOnlyItsStartedTransferAndItsClose(t *testing.T) {
 	if expected := []Header{started, closing, other}; !slices.Equal(completed, expected) || outgoing.queuedBytes != 0 {
 		t.Errorf("the messages are %+v with %d bytes left; expected %+v and none", completed, outgoing.queuedBytes,
 			expected)
+	}
+}
+
+func TestLargePriorityMessagePassesOpenTransfersAndAFullWindow(t *testing.T) {
+	const priorityID, priorityBytes = 100, 3 * MaxFragmentBytes
+	for _, window := range []*uploadWindow{nil, {extraMarkerCount: 2 * maxOpenTransfers, echoedAt: time.Now()}} {
+		incoming, sentBytes := new(Assembler), map[bool]int{}
+		outgoing := scheduler{fragmentBytes: sessionFragmentBytes, window: window}
+		outgoing.encoder = encoderFunc(func(batch []byte, frame Frame) []byte {
+			if _, _, err := incoming.addFrame(frame, unlimitedHooks); err != nil {
+				t.Fatal(err)
+			}
+			sentBytes[frame.ID == priorityID] += len(frame.Payload)
+			return append(batch, frame.Payload...)
+		})
+		for id := range CallID(2 * maxOpenTransfers) {
+			outgoing.addMessage(newTestMessage(1+id, 1<<20, 0, false))
+		}
+		for count := 0; count < 100 && outgoing.canFillBatch(); count++ {
+			outgoing.fillBatch(nil)
+		}
+		clear(sentBytes)
+		outgoing.addMessage(newTestMessage(priorityID, priorityBytes, 0, true))
+		for outgoing.canFillBatch() && sentBytes[true] < priorityBytes {
+			outgoing.fillBatch(nil)
+		}
+		if sentBytes[true] != priorityBytes || sentBytes[false] != 0 {
+			t.Errorf("sent %d bytes with priority and %d without, expected %d and 0", sentBytes[true], sentBytes[false],
+				priorityBytes)
+		}
 	}
 }

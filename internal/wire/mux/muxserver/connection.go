@@ -46,7 +46,8 @@ type connection struct {
 	// acknowledgedAt is when the current upload began or was last acknowledged.
 	acknowledgedAt time.Time
 
-	pongQueued atomic.Bool
+	// A queued acknowledgement of an upload does not answer a ping, so each has its own flag.
+	isPongQueued, isAcknowledgementQueued atomic.Bool
 	// queuedMarkerCount counts the echoes in outbox.
 	queuedMarkerCount atomic.Int32
 
@@ -75,14 +76,14 @@ func (c *connection) recordFrame(frame mux.Frame) {
 		c.multiplexer.idleTickCount.Store(0)
 	}
 	isFirst := !c.incoming.HasPartialMessage()
-	if frame.Type != mux.FrameRequest || isFirst && frame.Remaining == 0 {
+	if frame.Type != mux.FrameRequest && frame.Type != mux.FrameSession || isFirst && frame.Remaining == 0 {
 		return
 	}
 	if now := time.Now(); isFirst {
 		c.acknowledgedAt = now
 	} else if now.Sub(c.acknowledgedAt) >= acknowledgementInterval {
 		c.acknowledgedAt = now
-		c.sendPong(frame.ID)
+		c.sendPong(cmp.Or(frame.ID, mux.SessionMessageID))
 	}
 }
 
@@ -177,8 +178,12 @@ func (c *connection) dispatchMessage(header mux.Header, body mux.Payload) error 
 }
 
 func (c *connection) sendPong(id mux.CallID) {
-	if !c.pongQueued.Swap(true) {
-		receipt := mux.ReceiptFunc(func() { c.pongQueued.Store(false) })
+	isQueued := &c.isPongQueued
+	if id != 0 {
+		isQueued = &c.isAcknowledgementQueued
+	}
+	if !isQueued.Swap(true) {
+		receipt := mux.ReceiptFunc(func() { isQueued.Store(false) })
 		c.outbox.SendMessage(mux.Message{
 			Header: mux.Header{Type: mux.FramePong, ID: id}, Priority: true, Receipt: receipt,
 		})
@@ -214,6 +219,7 @@ func (c *connection) open(body mux.Payload) error {
 	}
 	c.opened = true
 	network.MarkInUse(c.root.peer.Conn)
+	socket.LimitUnsentBytes(c.root.peer.Conn, mux.MaxUnsentBytes)
 	accepted := mux.EncodeMessage(c.server.format, mux.Header{Type: mux.FrameAccept}, acceptance)
 	accepted.Priority = true
 	s := c.root.session
