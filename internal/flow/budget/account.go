@@ -24,12 +24,18 @@ type Account struct {
 	transferCount, transferredBytes atomic.Int64
 	// wasDrained is set whenever transferCount falls to 0.
 	wasDrained atomic.Bool
+	// bufferCount counts the open Buffers.
+	bufferCount atomic.Int32
 
 	// budget.mutex guards the fields below. pooled is the part of held beyond the allowance.
 	pooled   Limits
 	waiters  [kindCount]list.List
 	progress progressWindow
 	isClosed bool
+	// streams is nil unless the connection has independent ones.
+	streams Streams
+	// largeHolding is the lowest value of pooled since the last addition of over maxSmallBytes.
+	largeHolding Limits
 }
 
 // waiter is a reservation that had no room.

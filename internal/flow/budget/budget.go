@@ -6,6 +6,7 @@
 //   - a request is refused if its account would hold more than the pool has left;
 //   - a large reply or watch event waits, before it is built, and the smallest goes first;
 //   - while a pool is short, the connections that hold part of it and do not read are evicted.
+//     Of an HTTP/2 connection, the streams that do not read are reset first, and also if they delay its others.
 //
 // journal/memory-budgets.md has the alternatives.
 package budget
@@ -138,6 +139,9 @@ func (b *Budget) addBytes(a *Account, kind Kind, size int64) {
 	wasHolder := a.pooled != Limits{}
 	b.used[kind] += change
 	a.pooled[kind] += change
+	if size > maxSmallBytes || a.pooled[kind] < a.largeHolding[kind] {
+		a.largeHolding[kind] = a.pooled[kind]
+	}
 	switch {
 	case a.pooled == Limits{}:
 		delete(b.holders, a)
@@ -162,17 +166,20 @@ func (b *Budget) canReserve(a *Account, kind Kind, size int64) bool {
 	if kind == Requests {
 		return a.pooled[kind]+size <= b.limits[kind]-b.used[kind]
 	}
-	return a.waiters[kind].Len() == 0 && b.isWithinShare(a, kind) && b.hasRoom(kind, size)
+	return (a.waiters[kind].Len() == 0 && b.isWithinShare(a, kind) || b.mayPassLargeHolding(a, kind, size)) &&
+		b.hasRoom(kind, size)
 }
 
 // findNextWaiter returns the first waiter of the account that would then hold the least, or nil.
 func (b *Budget) findNextWaiter(kind Kind) (next *waiter) {
 	var nextTotal int64
 	for a := range b.waiting[kind] {
-		first := a.waiters[kind].Front().Value.(*waiter)
-		total := a.pooled[kind] + first.size
-		if b.isWithinShare(a, kind) &&
-			(next == nil || total < nextTotal || total == nextTotal && first.ticket < next.ticket) {
+		first := b.findAdmissibleWaiter(a, kind)
+		if first == nil {
+			continue
+		}
+		if total := a.pooled[kind] + first.size; next == nil || total < nextTotal ||
+			total == nextTotal && first.ticket < next.ticket {
 			next, nextTotal = first, total
 		}
 	}

@@ -24,10 +24,14 @@ type Buffer struct {
 	// grantedBytes is reserved for the addition that was refused.
 	grantedBytes int64
 	waiter       *waiter
+	closeOnce    sync.Once
 }
 
 // NewBuffer returns an empty buffer. It calls onRoom on another goroutine when a refused addition has room.
-func (a *Account) NewBuffer(onRoom func()) *Buffer { return &Buffer{account: a, onRoom: onRoom} }
+func (a *Account) NewBuffer(onRoom func()) *Buffer {
+	a.bufferCount.Add(1)
+	return &Buffer{account: a, onRoom: onRoom}
+}
 
 // TryAdd reports whether size more bytes may be queued. After a refusal it refuses everything until onRoom.
 func (b *Buffer) TryAdd(size int) bool {
@@ -119,8 +123,12 @@ func (b *Buffer) Flush(hasBacklog bool) {
 
 // Close releases everything. No addition may follow.
 func (b *Buffer) Close() {
+	if b == nil {
+		return
+	}
 	b.Flush(false)
 	b.Flush(false)
+	b.closeOnce.Do(func() { b.account.bufferCount.Add(-1) })
 }
 
 func (b *Buffer) releaseGrant() {

@@ -53,7 +53,11 @@ func (b *Budget) checkProgress() {
 			heldBytes += size
 			causesShortage = causesShortage || size > 0 && isShort[kind]
 		}
-		if causesShortage && a.progress.isStalled(heldBytes) {
+		isStalled := causesShortage && a.progress.isStalled(heldBytes)
+		if streams := a.streams; streams != nil && (causesShortage || heldBytes > a.pooled[Requests]) {
+			shouldReset := causesShortage || b.delaysOwnStreams(a)
+			b.callbacks = append(b.callbacks, func() { b.checkStreams(a, streams, shouldReset, isStalled) })
+		} else if isStalled {
 			stalled = append(stalled, a)
 		}
 	}

@@ -170,16 +170,15 @@ func (t *watchTable) getCreatedRevision(w *watch, head kv.Revision) kv.Revision 
 }
 
 func (t *watchTable) refuseWatch(request *pb.WatchCreateRequest, head kv.Revision, reason string) {
-	refusal := &pb.WatchResponse{
+	t.responses = append(t.responses, &pb.WatchResponse{
 		Header: t.newHeader(head), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason,
-	}
-	if t.library == replication.LibraryNode && request.GetStartRevision() == noResumePoint+1 {
-		// After a response that is both created and canceled, the npm package resumes none of its remaining watches.
-		refusal.WatchId, refusal.Created = t.allocateEtcdID(), false
+	})
+	if t.library == replication.LibraryNode && request.GetProgressNotify() {
+		// The npm package sends no further create until it has a confirmation for this one. In the other order, its
+		// create() would succeed.
 		t.responses = append(t.responses,
-			&pb.WatchResponse{Header: t.newHeader(noResumePoint), WatchId: refusal.WatchId, Created: true})
+			&pb.WatchResponse{Header: t.newHeader(noResumePoint), WatchId: t.allocateEtcdID(), Created: true})
 	}
-	t.responses = append(t.responses, refusal)
 }
 
 func (t *watchTable) findRefusalReason(request *pb.WatchCreateRequest, keys kv.KeyRange) string {
@@ -332,7 +331,7 @@ func (t *watchTable) answerProgressRequest(progress kv.Revision) {
 	}
 	dropped, answerable := len(t.bySessionID) == 0, t.laggingCount == 0 && progress >= t.progressTarget
 	for _, w := range t.bySessionID {
-		dropped = dropped || w.requestedStart > t.progressTarget+1
+		dropped = dropped || w.requestedStart > t.head+1
 		answerable = answerable && progress >= w.resumeAfter
 	}
 	if dropped || answerable {

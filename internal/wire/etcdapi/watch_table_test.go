@@ -151,3 +151,30 @@ func TestUncertainEventIsFollowedByAResumePoint(t *testing.T) {
 			gapEnd+1)
 	}
 }
+
+func TestProgressRequestOutlastsANewWatchAtTheNextRevision(t *testing.T) {
+	table := newTestTable()
+	table.handleRequest(newCreateRequest(2), 7, false)
+	table.handleRequest(progressRequest, 7, false)
+	table.handleRequest(newCreateRequest(9), 8, false)
+	if err := table.handleUpdate(&kv.Update{CaughtUp: []kv.WatchID{1, 2}, Progress: 8}); err != nil {
+		t.Fatal(err)
+	}
+	if last := table.responses[len(table.responses)-1]; last.WatchId != noWatchID || last.Header.Revision != 8 {
+		t.Fatalf("the responses are %v, expected the last to be the stream's progress at revision 8", table.responses)
+	}
+}
+
+func TestEveryRefusalAdvancesTheNpmAttachQueue(t *testing.T) {
+	emptyRange := newCreateRequest(0)
+	emptyRange.GetCreateRequest().RangeEnd = []byte("a")
+	for _, request := range []*pb.WatchRequest{emptyRange, newCreateRequest(noResumePoint + 1), newCreateRequest(-5)} {
+		table := newLibraryTable(replication.LibraryNode)
+		table.handleRequest(request, 7, false)
+		table.handleRequest(newCreateRequest(0), 7, false)
+		if r := table.responses; len(r) != 3 || !r[0].Created || !r[0].Canceled || !r[1].Created || r[1].Canceled ||
+			r[1].WatchId == r[2].WatchId {
+			t.Errorf("the responses to %v are %v, expected a refusal and two confirmations with distinct IDs", request, r)
+		}
+	}
+}

@@ -28,7 +28,7 @@ func (t *Table) setDegraded(isDegraded bool) {
 		if c.getLibrary() == replication.LibraryClientv3 || c.getLibrary() == libraryUnknown {
 			c.requestClose()
 			time.AfterFunc(abortDelay, func() {
-				if t.isDegraded.Load() && !c.hasOtherLibrary.Load() {
+				if t.isDegraded.Load() && !c.hasOtherLibrary.Load() && c.mayHaveEtcdClient() {
 					c.abort()
 				}
 			})

@@ -82,9 +82,7 @@ func (t *Table) newUnaryInterceptor(c *connection) grpc.UnaryServerInterceptor {
 func (t *Table) newStreamInterceptor(c *connection) grpc.StreamServerInterceptor {
 	return func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 		if strings.HasPrefix(info.FullMethod, "/"+wirev1.ServiceName+"/") {
-			// This is one of our own sessions, which came through a gRPC proxy.
-			t.removeConnection(c)
-			return handler(service, stream)
+			return c.serveLibrarySession(stream.Context(), func() error { return handler(service, stream) })
 		}
 		start := time.Now()
 		ctx, err := t.beginCall(stream.Context(), c, info.FullMethod)
@@ -97,6 +95,22 @@ func (t *Table) newStreamInterceptor(c *connection) grpc.StreamServerInterceptor
 		}
 		return err
 	}
+}
+
+// serveLibrarySession runs one of our own sessions, which came through a gRPC proxy. It ends with the etcd streams of a
+// connection that has had any, or it would keep that open until shutdownTimeout.
+func (c *connection) serveLibrarySession(ctx context.Context, serve func() error) error {
+	c.hasLibrarySession.Store(true)
+	go func() {
+		select {
+		case <-ctx.Done():
+		case <-c.stopSignal:
+			if c.mayHaveEtcdClient() {
+				grpcserver.CancelCall(ctx)
+			}
+		}
+	}()
+	return serve()
 }
 
 // contextStream replaces the context of a stream.

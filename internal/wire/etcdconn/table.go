@@ -65,6 +65,8 @@ type connection struct {
 	library atomic.Pointer[replication.EtcdLibrary]
 	// hasOtherLibrary means that some call was not of clientv3.
 	hasOtherLibrary atomic.Bool
+	// hasLibrarySession means that a proxy has carried a session of this module's client library on it.
+	hasLibrarySession atomic.Bool
 	// abort resets the connection.
 	abort func()
 	// requestClose sends GOAWAY, and closes the connection when its calls have ended. It does not block.
@@ -81,6 +83,11 @@ func (c *connection) drain() {
 		c.requestClose()
 		time.AfterFunc(goAwayDelay, func() { close(c.stopSignal) })
 	})
+}
+
+// mayHaveEtcdClient is false while c has carried sessions of the client library, and no other call.
+func (c *connection) mayHaveEtcdClient() bool {
+	return c.library.Load() != nil || !c.hasLibrarySession.Load()
 }
 
 func (c *connection) getLibrary() replication.EtcdLibrary {
@@ -104,7 +111,6 @@ func (t *Table) addConnection(c *connection) bool {
 	return true
 }
 
-// removeConnection does nothing if c has been removed.
 func (t *Table) removeConnection(c *connection) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -130,6 +136,9 @@ func (t *Table) summarizeConnections() (hosts []replication.HostClients, address
 	}
 	counts := map[hostKey]int64{}
 	for c := range t.connections {
+		if !c.mayHaveEtcdClient() {
+			continue
+		}
 		counts[hostKey{c.host, c.getLibrary(), c.caller.FindGroup(t.rules.Load())}]++
 		if len(addresses) < maxListedAddressCount {
 			addresses = append(addresses, c.caller.Address)
@@ -200,8 +209,14 @@ func (t *Table) hasNpmClient() bool {
 	return false
 }
 
-func (t *Table) countConnections() int {
+// countConnections omits those of the client library, whose sessions have their own shutdown.
+func (t *Table) countConnections() (count int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.connections)
+	for c := range t.connections {
+		if c.mayHaveEtcdClient() {
+			count++
+		}
+	}
+	return count
 }

@@ -40,8 +40,9 @@ type transport interface {
 type call struct {
 	connection *Connection
 	method     *method
-	// ctx is the handler's.
-	ctx context.Context
+	// ctx is the handler's. cancel ends it, and is nil unless the call has its own HTTP/2 stream and has begun.
+	ctx    context.Context
+	cancel context.CancelFunc
 	// charge is that of a unary call.
 	charge budget.Call
 }
@@ -76,6 +77,13 @@ func SetAccount(ctx context.Context, session kv.Session) {
 		if c := findConnection(ctx); c != nil {
 			budgeted.SetAccount(c.account)
 		}
+	}
+}
+
+// CancelCall ends the context of the gRPC call of ctx, which interrupts its blocked reads and writes.
+func CancelCall(ctx context.Context) {
+	if c := findCall(ctx); c != nil && c.cancel != nil {
+		c.cancel()
 	}
 }
 

@@ -102,9 +102,6 @@ func (c *Connection) selectLane(m *method) *lane {
 	return &c.mainLane
 }
 
-// CloseConnection closes the connection of the call of ctx.
-func CloseConnection(ctx context.Context) { _ = findConnection(ctx).conn.Close() }
-
 // replayingConnection returns replayed before the rest of its input.
 type replayingConnection struct {
 	net.Conn

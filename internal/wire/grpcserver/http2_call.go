@@ -40,9 +40,9 @@ type http2Call struct {
 	inFlightBytes int64
 	hasSentHeader bool
 
+	// mutex also guards call.cancel until the handler runs.
 	mutex    sync.Mutex
 	isClosed bool
-	cancel   context.CancelFunc
 }
 
 func (c *Connection) newObserver(stream *h2server.Stream) h2server.Observer {

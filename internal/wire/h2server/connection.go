@@ -96,7 +96,31 @@ func NewConnection(conn net.Conn, account *budget.Account, newObserver func(*Str
 	// A framer fails only for invalid arguments, or if its bytes.Buffer does.
 	_ = c.queueControl().WriteSettings(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: MaxStreamCount})
 	_ = c.queueControl().WriteWindowUpdate(0, connectionWindowBytes-defaultWindowBytes)
+	account.SetStreams(c)
 	return c
+}
+
+// CheckStreams implements budget.Streams. After the code of its reset clientv3 resumes a watch, and repeats no write.
+func (c *Connection) CheckStreams(shouldReset bool) (resetCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var stalled []*Stream
+	for _, stream := range c.streams {
+		var blockedBytes int64
+		if stream.sendWindow <= 0 {
+			blockedBytes = stream.unsentBytes
+		}
+		if stream.progress.RecordCheck(blockedBytes) {
+			stalled = append(stalled, stream)
+		}
+	}
+	if !shouldReset || len(stalled) == len(c.streams) {
+		return 0
+	}
+	for _, stream := range stalled {
+		stream.reset(http2.ErrCodeInternal)
+	}
+	return len(stalled)
 }
 
 // Serve returns when the connection has failed or has been drained. By then it has closed conn and every stream.

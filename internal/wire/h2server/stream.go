@@ -56,6 +56,7 @@ type Stream struct {
 	sendWindow    int64
 	output        []Part
 	unsentBytes   int64
+	progress      budget.StreamProgress
 	// isReady is true while the stream is in connection.ready.
 	isReady                     bool
 	isInputEnded, isOutputEnded bool
@@ -226,6 +227,7 @@ func (s *Stream) markReady() {
 
 func (s *Stream) recordSent(size int64) {
 	s.sendWindow, s.unsentBytes = s.sendWindow-size, s.unsentBytes-size
+	s.progress.RecordSent(size)
 	if s.unsentBytes < maxUnsentBytes && s.unsentBytes+size >= maxUnsentBytes {
 		s.changed.Broadcast()
 	}

@@ -47,8 +47,8 @@ func (t *streamTransport) Write(batch []byte) error {
 	return t.stream.SendMsg(grpcserver.RawMessage(batch))
 }
 
-// Close ends the whole connection, which also interrupts a blocked read or write.
-func (t *streamTransport) Close() { grpcserver.CloseConnection(t.stream.Context()) }
+// Close leaves the connection's other streams, which may be those of other clients.
+func (t *streamTransport) Close() { grpcserver.CancelCall(t.stream.Context()) }
 
 // DiscardInput implements muxserver.SharedTransport.
 func (t *streamTransport) DiscardInput() {

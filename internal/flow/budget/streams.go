@@ -1,0 +1,87 @@
+package budget
+
+// The streams of an HTTP/2 connection share its account, although behind a proxy each may be that of another client.
+// A share for each stream would let one client multiply its own. See journal/shared-connections.md.
+
+// maxSmallBytes is the size up to which a reservation may pass a larger one that has filled its account's share.
+const maxSmallBytes = 2 << 20
+
+// Streams is a connection whose streams are read independently.
+type Streams interface {
+	// CheckStreams calls StreamProgress.RecordCheck for each stream. With shouldReset it then resets the stalled ones,
+	// unless those are all, and returns their number. The caller holds no lock.
+	CheckStreams(shouldReset bool) (resetCount int)
+}
+
+// SetStreams precedes the account's first reservation.
+func (a *Account) SetStreams(streams Streams) {
+	a.budget.mutex.Lock()
+	defer a.budget.mutex.Unlock()
+	a.streams = streams
+}
+
+// StreamProgress applies the test for a stalled account to one stream. It is not safe for concurrent use.
+type StreamProgress struct {
+	sentBytes int64
+	// window is nil unless the stream was blocked at the last check.
+	window *progressWindow
+}
+
+// RecordSent counts size bytes of the stream's output.
+func (p *StreamProgress) RecordSent(size int64) { p.sentBytes += size }
+
+// RecordCheck reports whether the stream is stalled. blockedBytes is the output that awaits the stream's own reader.
+func (p *StreamProgress) RecordCheck(blockedBytes int64) (isStalled bool) {
+	if blockedBytes == 0 {
+		*p = StreamProgress{}
+		return false
+	}
+	if p.window == nil {
+		p.window = new(progressWindow)
+	}
+	p.window.addCheck(p.sentBytes)
+	p.sentBytes = 0
+	return p.window.isStalled(blockedBytes)
+}
+
+// checkStreams takes b.mutex. If isStalled, it evicts a unless it has reset a stream.
+func (b *Budget) checkStreams(a *Account, streams Streams, shouldReset, isStalled bool) {
+	resetCount := streams.CheckStreams(shouldReset)
+	b.mutex.Lock()
+	defer b.unlock()
+	b.evictedCount += int64(resetCount)
+	if isStalled && resetCount == 0 && !a.isClosed {
+		b.evictAccount(a)
+	}
+}
+
+// The remaining methods need b.mutex.
+
+// delaysOwnStreams reports whether a stream of a waits for the share, which others may hold. A call has no output
+// before its reservation, but a Buffer also waits for the events of its own stream.
+func (b *Budget) delaysOwnStreams(a *Account) bool {
+	return a.waiters[Replies].Len() > 0 && !b.isWithinShare(a, Replies) ||
+		a.waiters[Updates].Len() > 0 && !b.isWithinShare(a, Updates) && a.bufferCount.Load() > 1
+}
+
+// mayPassLargeHolding reports whether a reservation may use the second share that small ones have while large ones
+// fill the first.
+func (b *Budget) mayPassLargeHolding(a *Account, kind Kind, size int64) bool {
+	share := b.limits[kind] / shareDivisor
+	return a.streams != nil && size <= maxSmallBytes && a.largeHolding[kind] >= share &&
+		a.pooled[kind]-a.largeHolding[kind] < share
+}
+
+// findAdmissibleWaiter returns the first waiter of a that its share admits, or nil.
+func (b *Budget) findAdmissibleWaiter(a *Account, kind Kind) *waiter {
+	element := a.waiters[kind].Front()
+	if b.isWithinShare(a, kind) {
+		return element.Value.(*waiter)
+	}
+	for ; element != nil && b.mayPassLargeHolding(a, kind, 0); element = element.Next() {
+		if w := element.Value.(*waiter); w.size <= maxSmallBytes {
+			return w
+		}
+	}
+	return nil
+}
