@@ -74,9 +74,9 @@ func TestResponsesFitTheReceiveLimitOfNpm(t *testing.T) {
 	resumed := newLibraryTable(replication.LibraryNode)
 	resumed.handleRequest(newCreateRequest(table.responses[2].Header.Revision+1), 4, false)
 	isCancellation := func(response *pb.WatchResponse) bool { return response.Canceled && response.CancelReason != "" }
-	if r := resumed.responses; len(r) != 2 || !r[0].Created || isCancellation(r[0]) || r[1].Created ||
-		!isCancellation(r[1]) || r[0].WatchId != r[1].WatchId {
-		t.Fatalf("the responses are %v, expected a confirmation and then a cancellation with a reason", r)
+	if r := resumed.responses; len(r) != 2 || !r[0].Created || !isCancellation(r[0]) || !r[1].Created ||
+		r[1].Canceled || r[1].Header.Revision != noResumePoint {
+		t.Fatalf("the responses are %v, expected a refusal with a reason and then a confirmation", r)
 	}
 }
 
