@@ -68,6 +68,7 @@ func (n *Node) Open(hello kv.Hello) (kv.Session, error) {
 		s.progressTimer = time.AfterFunc(kv.IdleHeartbeatInterval, s.HandleTick)
 	}
 	s.stream = n.hub.NewStream(s.wake)
+	s.stream.SetGroup(hello.Group)
 	if hello.IsPoolSession() {
 		// A gateway applies the limit to each of its clients.
 		s.stream.RemoveWatchLimit()

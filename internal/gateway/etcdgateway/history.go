@@ -130,8 +130,8 @@ func (h *history) ScanChanges(buffer []mvcc.Change, keys kv.KeyRange, after, thr
 		return nil, after, err
 	}
 	through = min(through, last)
-	start, size := sort.Search(len(changes), func(index int) bool { return changes[index].GetRevision() > after }), 0
-	for count, change := range changes[start:] {
+	size := 0
+	for count, change := range changes {
 		if change.GetRevision() > through {
 			break
 		}
@@ -145,7 +145,15 @@ func (h *history) ScanChanges(buffer []mvcc.Change, keys kv.KeyRange, after, thr
 	return buffer, through, nil
 }
 
-// useSegment returns the content of a segment with revision after+1, or else requests that revision.
+// HasLargeRevision implements watch.History.
+func (h *history) HasLargeRevision(keys kv.KeyRange, after, through kv.Revision) bool {
+	changes, _, _ := h.useSegment(keys, after) // The scan that follows reports an error.
+	return mvcc.SampleLargeRevision(len(changes), through, func(index int) (kv.Revision, bool) {
+		return changes[index].GetRevision(), keys.Contains(changes[index].GetKey())
+	})
+}
+
+// useSegment returns the changes of a segment from revision after+1 on, or else requests that revision.
 func (h *history) useSegment(keys kv.KeyRange, after kv.Revision) (changes []mvcc.Change, last kv.Revision, err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -162,7 +170,9 @@ func (h *history) useSegment(keys kv.KeyRange, after kv.Revision) (changes []mvc
 	case found.last > after:
 		h.useCount++
 		found.useSerial = h.useCount
-		return found.changes, found.last, nil
+		start := sort.Search(len(found.changes),
+			func(index int) bool { return found.changes[index].GetRevision() > after })
+		return found.changes[start:], found.last, nil
 	}
 	return nil, 0, watch.ErrNotLoaded
 }

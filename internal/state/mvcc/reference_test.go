@@ -133,7 +133,7 @@ func TestEverySlotLoadIsGuarded(t *testing.T) {
 	}
 	slices.Sort(lockFreeReads)
 	requireEqual(t, "methods that depend on beginRead", lockFreeReads, []string{
-		"EstimateWrite", "InferOperation", "ListVersions", "Prefetch", "PrefetchWrites", "Read", "ReadWithin",
-		"ScanChanges", "ScanEvents", "ScanHistory", "ScanKeys",
+		"EstimateWrite", "HasLargeRevision", "InferOperation", "ListVersions", "Prefetch", "PrefetchWrites", "Read",
+		"ReadWithin", "ScanChanges", "ScanEvents", "ScanHistory", "ScanKeys",
 	})
 }

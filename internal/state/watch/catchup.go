@@ -1,54 +1,28 @@
 package watch
 
 import (
+	"container/list"
 	"errors"
-	"sync"
 
-	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/state/mvcc"
 	"github.com/zorvanne/cutover/kv"
 )
 
-const (
-	// catchUpWorkerCount bounds the cores that a herd of attaches can take from commits.
-	catchUpWorkerCount = 2
-	// scansPerSlice is how many history scans one stream gets before the next stream's turn.
-	scansPerSlice = 16
-)
+// scansPerSlice is how many small scans one stream gets before the next stream's turn.
+const scansPerSlice = 16
 
-// streamQueue is a FIFO queue that holds each stream at most once.
-type streamQueue struct {
-	mutex     sync.Mutex
-	streams   []*Stream
-	available chan struct{}
-}
-
-func (q *streamQueue) push(stream *Stream) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.streams = append(q.streams, stream)
-	wakeup.SendSignal(q.available)
-}
-
-// pop returns nil if the queue is empty.
-func (q *streamQueue) pop() *Stream {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if len(q.streams) == 0 {
-		return nil
-	}
-	stream := q.streams[0]
-	q.streams[0], q.streams = nil, q.streams[1:]
-	if len(q.streams) > 0 {
-		wakeup.SendSignal(q.available)
-	}
-	return stream
-}
-
-// findCatchUpWatch returns the next watch that a scan can advance, or nil. It needs s.mutex.
-func (s *Stream) findCatchUpWatch() *watch {
-	next := s.unscanned.Front()
-	if next == nil && !s.isFull() {
+// findCatchUpWatch returns the next watch that a scan of kind can advance, or nil. It needs s.mutex.
+func (s *Stream) findCatchUpWatch(kind scanKind) *watch {
+	// While both lists have watches, the updates alternate between them.
+	prefersLarge := s.large.Len() > 0 && (s.backlog.Len() == 0 || !s.hadLargeRevision)
+	var next *list.Element
+	switch {
+	case kind == smallScan && s.unscanned.Len() > 0:
+		next = s.unscanned.Front()
+	case s.isFull():
+	case kind == largeScan && prefersLarge:
+		next = s.large.Front()
+	case kind == smallScan && !prefersLarge:
 		next = s.backlog.Front()
 	}
 	if next == nil {
@@ -59,15 +33,18 @@ func (s *Stream) findCatchUpWatch() *watch {
 
 // scheduleCatchUp queues s for a worker if it has work for one. It needs s.mutex.
 func (s *Stream) scheduleCatchUp() {
-	if !s.scheduled && s.findCatchUpWatch() != nil {
-		s.scheduled = true
-		s.hub.catchUpQueue.push(s)
+	for kind := range scanKindCount {
+		if !s.scheduled[kind] && s.findCatchUpWatch(kind) != nil {
+			s.scheduled[kind] = true
+			s.hub.catchUpQueue.push(s, kind)
+		}
 	}
 }
 
 // scan is one read of a watch's history. It runs without any lock.
 type scan struct {
 	watch          *watch
+	kind           scanKind
 	source         *source
 	after, through kv.Revision
 	maxBytes       int
@@ -79,30 +56,38 @@ type scan struct {
 
 // catchUpWorker brings watches from their cursors to the dispatcher's revision.
 type catchUpWorker struct {
-	hub    *Hub
-	buffer []mvcc.Change
+	hub           *Hub
+	preferredKind scanKind
+	buffer        []mvcc.Change
 }
 
 // runSlice serves the next stream, and reports whether there was one.
 func (c *catchUpWorker) runSlice() bool {
-	stream := c.hub.catchUpQueue.pop()
+	stream, kind := c.hub.catchUpQueue.pop(c.preferredKind)
 	if stream == nil {
 		c.buffer = resetBuffer(c.buffer)
 		return false
 	}
 	for range scansPerSlice {
-		next, found := stream.beginScan()
-		if !found {
+		next, found := stream.beginScan(kind)
+		if found {
+			c.runScan(next)
+		}
+		if !found || kind == largeScan {
 			break
 		}
-		c.runScan(next)
 	}
-	stream.endSlice()
+	stream.endSlice(kind)
 	return true
 }
 
 func (c *catchUpWorker) runScan(next scan) {
 	w := next.watch
+	if next.kind == smallScan && !w.group.keys.IsSingleKey() && next.after < next.through &&
+		next.source.store.HasLargeRevision(w.group.keys, next.after, next.through) {
+		w.stream.deferToLargeScan(next)
+		return
+	}
 	changes, last, err := next.source.store.ScanChanges(c.buffer, w.group.keys, next.after, next.through, next.maxBytes)
 	if err == nil && next.after == next.firstCursor {
 		err = next.source.store.CheckGapEnd(next.firstCursor, next.gapEnd)
@@ -120,10 +105,10 @@ func (c *catchUpWorker) runScan(next scan) {
 	c.buffer = changes[:0]
 }
 
-func (s *Stream) beginScan() (scan, bool) {
+func (s *Stream) beginScan(kind scanKind) (scan, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	w, current := s.findCatchUpWatch(), s.hub.source.Load()
+	w, current := s.findCatchUpWatch(kind), s.hub.source.Load()
 	// A source without a revision means that restart is about to empty the stream's lists.
 	if w == nil || current.getDispatched() == 0 {
 		return scan{}, false
@@ -131,7 +116,7 @@ func (s *Stream) beginScan() (scan, bool) {
 	room := max(1, s.hub.maxQueueBytes-s.queuedBytes)
 	// Including the batch in progress lets a frequently matched watch overtake a busy dispatcher.
 	through := max(current.getDispatched(), w.lastMatch)
-	return scan{watch: w, source: current, after: w.cursor, through: through, maxBytes: room,
+	return scan{watch: w, kind: kind, source: current, after: w.cursor, through: through, maxBytes: room,
 		firstCursor: w.firstCursor, gapEnd: w.gapEnd,
 		retryCount: s.hub.retryCount.Load()}, true
 }
@@ -139,6 +124,14 @@ func (s *Stream) beginScan() (scan, bool) {
 // isScanCurrent reports whether neither a cancel nor a restart has overtaken finished.
 func (s *Stream) isScanCurrent(finished scan) bool {
 	return finished.watch.list != nil && finished.source == s.hub.source.Load()
+}
+
+func (s *Stream) deferToLargeScan(deferred scan) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isScanCurrent(deferred) {
+		deferred.watch.moveTo(&s.large)
+	}
 }
 
 // finishScan queues the watch's changes up to last. An error must end the watch.
@@ -149,9 +142,14 @@ func (s *Stream) finishScan(finished scan, changes []mvcc.Change, last kv.Revisi
 		return nil
 	}
 	w := finished.watch
-	if rejected, rejectedBytes := s.enqueue(w, changes, s.hub.maxRevisionBytes); rejected != 0 {
+	queuedBytes := s.queuedBytes
+	rejected, rejectedBytes := s.enqueue(w, changes, s.hub.maxRevisionBytes)
+	s.hasLargeRevision = s.hasLargeRevision || finished.kind == largeScan && s.queuedBytes > queuedBytes
+	if rejected != 0 {
 		w.cursor = rejected - 1
-		w.moveTo(&s.backlog)
+		if finished.kind == smallScan || s.queuedBytes > queuedBytes {
+			w.moveTo(&s.backlog)
+		}
 		return s.checkRevisionSize(w, rejected, rejectedBytes)
 	}
 	w.cursor = last
@@ -201,10 +199,10 @@ func (s *Stream) failScan(failed scan, cause *kv.Error) {
 	s.cloneQueuedChanges()
 }
 
-func (s *Stream) endSlice() {
+func (s *Stream) endSlice(kind scanKind) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.scheduled = false
+	s.scheduled[kind] = false
 	s.scheduleCatchUp()
 	if len(s.outputs) > 0 {
 		s.onReady()

@@ -13,6 +13,7 @@ type History interface {
 	GetRevision() kv.Revision
 	ScanChanges(buffer []mvcc.Change, keys kv.KeyRange, after, through kv.Revision, maxBytes int,
 	) (changes []mvcc.Change, last kv.Revision, err error)
+	HasLargeRevision(keys kv.KeyRange, after, through kv.Revision) bool
 	SkipGap(revision kv.Revision) kv.Revision
 	FindEventGapEnd(revision kv.Revision) kv.Revision
 	CheckGapEnd(cursor, gapEnd kv.Revision) error

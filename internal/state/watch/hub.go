@@ -5,7 +5,7 @@
 // stream's queue is full, is not live: it has a cursor, and catch-up workers read
 // its events from history until it reaches the dispatcher.
 //
-// The lock order is Hub.attachMutex, Hub.mutex, Stream.mutex, and then streamQueue.mutex or those of package budget.
+// The lock order is Hub.attachMutex, Hub.mutex, Stream.mutex, and then catchUpQueue.mutex or those of package budget.
 package watch
 
 import (
@@ -50,7 +50,7 @@ type Hub struct {
 	advanced   chan struct{}
 	compacted  chan struct{}
 	// catchUpQueue holds the streams that have work for a catch-up worker.
-	catchUpQueue streamQueue
+	catchUpQueue catchUpQueue
 	fanOut       fanOutQueue
 	// maxQueueBytes is the size at which a stream's queue takes no further revision.
 	maxQueueBytes int
@@ -91,7 +91,7 @@ func NewHub(store History) *Hub {
 		maxTotalWeight:   MaxWatchesPerNode,
 		advanced:         make(chan struct{}, 1),
 		compacted:        make(chan struct{}, 1),
-		catchUpQueue:     streamQueue{available: make(chan struct{}, 1)},
+		catchUpQueue:     catchUpQueue{streams: map[catchUpLane][]*Stream{}, available: make(chan struct{}, 1)},
 		fanOut:           fanOutQueue{available: make(chan struct{}, 1)},
 		maxQueueBytes:    1 << 20,
 		maxRevisionBytes: kv.MaxWatchRevisionBytes,
@@ -106,8 +106,10 @@ func NewHub(store History) *Hub {
 // Run dispatches events and catches watches up until ctx ends.
 func (h *Hub) Run(ctx context.Context) {
 	var workers sync.WaitGroup
-	for range catchUpWorkerCount {
-		workers.Go(func() { runSteps(ctx, h.catchUpQueue.available, (&catchUpWorker{hub: h}).runSlice) })
+	// One worker for each kind bounds the cores that a herd of attaches can take from commits.
+	for kind := range scanKindCount {
+		worker := &catchUpWorker{hub: h, preferredKind: kind}
+		workers.Go(func() { runSteps(ctx, h.catchUpQueue.available, worker.runSlice) })
 	}
 	workers.Go(func() { runSteps(ctx, h.compacted, func() bool { h.cloneQueuedChanges(); return false }) })
 	workers.Go(func() { h.fanOut.run(ctx) })
@@ -228,6 +230,10 @@ func (h *Hub) deliverBatch(after kv.Revision) {
 		})
 	}
 	for _, g := range h.matchedGroups {
+		if len(g.matches) >= mvcc.LargeRevisionLength && len(g.matches)*len(g.watches) > maxMatchCount {
+			// Merely measuring the revision for each watch would delay every other.
+			g.omittedThrough = max(g.omittedThrough, g.matches[len(g.matches)-1].GetRevision())
+		}
 		for _, w := range g.watches {
 			if g.omittedThrough != 0 {
 				w.stream.deferToCatchUp(w, after, g.omittedThrough)

@@ -282,14 +282,14 @@ func TestScanOfReplacedStoreIsDiscarded(t *testing.T) {
 	n := newNode(t)
 	n.putThrough("a", 10)
 	requireEqual(t, "Attach error", n.stream.Attach([]kv.WatchRequest{makeWatch(1, "a", 2, false)}), nil)
-	stream := n.hub.catchUpQueue.pop()
-	staleScan, _ := stream.beginScan()
+	stream, kind := n.hub.catchUpQueue.pop(smallScan)
+	staleScan, _ := stream.beginScan(kind)
 
 	n.store = mvcc.New()
 	n.hub.ReplaceStore(n.store)
 	n.putThrough("a", 5)
 	(&catchUpWorker{hub: n.hub}).runScan(staleScan)
-	stream.endSlice()
+	stream.endSlice(kind)
 	n.putThrough("a", 12)
 	requireEqual(t, "revisions", n.drain().revisions[1], listRevisions(2, 12))
 }

@@ -289,17 +289,17 @@ func (s *simulation) runStep() {
 }
 
 func (s *simulation) runInterleavedScan() {
-	stream := s.hub.catchUpQueue.pop()
+	stream, kind := s.hub.catchUpQueue.pop(smallScan)
 	if stream == nil {
 		return
 	}
-	if next, found := stream.beginScan(); found {
+	if next, found := stream.beginScan(kind); found {
 		for range s.random.IntN(6) {
 			s.runStep()
 		}
 		s.worker.runScan(next)
 	}
-	stream.endSlice()
+	stream.endSlice(kind)
 }
 
 func TestHubMatchesModel(t *testing.T) {

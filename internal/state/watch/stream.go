@@ -35,7 +35,8 @@ type output struct {
 type Stream struct {
 	hub     *Hub
 	onReady func()
-	// maxWatchCount, isGateway and buffer do not change after the first Attach.
+	// group, maxWatchCount, isGateway and buffer do not change after the first Attach.
+	group         string
 	maxWatchCount int
 	isGateway     bool
 	buffer        *budget.Buffer
@@ -58,10 +59,14 @@ type Stream struct {
 	unscanned list.List
 	// backlog holds the watches that need room in the queue.
 	backlog list.List
+	// large holds those that also need a largeScan. hasLargeRevision says that one has added to the queue since the
+	// last Poll, and hadLargeRevision that one added to the last update with events.
+	large                              list.List
+	hasLargeRevision, hadLargeRevision bool
 	// unloaded holds the watches that wait for Hub.RetryScans.
 	unloaded list.List
 	// scheduled is true while the stream is in Hub.catchUpQueue or with a worker.
-	scheduled bool
+	scheduled [scanKindCount]bool
 }
 
 // NewStream returns a stream without watches. The hub calls onReady, which must not block,
@@ -69,6 +74,9 @@ type Stream struct {
 func (h *Hub) NewStream(onReady func()) *Stream {
 	return &Stream{hub: h, onReady: onReady, maxWatchCount: MaxWatchesPerStream}
 }
+
+// SetGroup names the clients with whose streams this one shares its turns to catch up. It must precede Attach.
+func (s *Stream) SetGroup(group string) { s.group = group }
 
 // SetAccount implements budget.Session. Events for which account has no room stay in the store's history.
 func (s *Stream) SetAccount(account *budget.Account) {
@@ -96,8 +104,11 @@ func (s *Stream) Poll() kv.Update {
 	for i := range outputs {
 		outputs[i].watch.outputIndex = noOutput
 	}
+	if s.queuedBytes > 0 {
+		s.hadLargeRevision, s.hasLargeRevision = s.hasLargeRevision, false
+	}
 	s.outputs, s.queuedBytes = nil, 0
-	s.buffer.Flush(s.backlog.Len()+s.unscanned.Len() > 0)
+	s.buffer.Flush(s.backlog.Len()+s.large.Len()+s.unscanned.Len() > 0)
 	if len(s.ended) > maxEndedPerUpdate {
 		update.Ended, s.ended = s.ended[:maxEndedPerUpdate:maxEndedPerUpdate], s.ended[maxEndedPerUpdate:]
 		s.onReady()

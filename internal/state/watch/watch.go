@@ -7,7 +7,7 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// watch is one attached watch. It is live, or in Hub.waiting, Stream.unscanned, Stream.backlog or Stream.unloaded.
+// watch is one attached watch. It is live, or in Hub.waiting or one of the lists of its Stream.
 type watch struct {
 	id     kv.WatchID
 	stream *Stream
