@@ -114,6 +114,36 @@ func (s *etcdSite) finish(t *testing.T) {
 	requireEqual(t, "the target's keys", expected, listPairs(t, connectEtcd(t, etcdTargetPort), "/"))
 }
 
+func (s *etcdSite) upgradeServer(t *testing.T, index int) {
+	s.servers[index].SendSignal(syscall.SIGTERM)
+	<-s.servers[index].Exited()
+	s.servers[index] = startBinary(t, getOwnBinary(t), s.arguments[index]...)
+	for _, port := range []int{etcdGatewayPort, etcdGatewayPort + 1} {
+		listPairs(t, connectEtcd(t, port), "/")
+	}
+}
+
+func TestRetireAfterAnUpgradeFromEtcdRevivesNoLease(t *testing.T) {
+	s := startEtcdSite(t, buildPreviousRelease(t, releaseV030))
+	etcd := connectEtcd(t, etcdGatewayPort)
+	ctx, cancel := context.WithTimeout(t.Context(), 5*waitTimeout)
+	defer cancel()
+	lease, err := etcd.Grant(ctx, 3600)
+	testsupport.RequireNoError(t, err)
+	for index := range s.servers {
+		s.upgradeServer(t, index)
+	}
+	s.runStep(t, "rollback", "all")
+	// The standby keeps its copy for the rest of the TTL.
+	_, err = etcd.Revoke(ctx, lease.ID)
+	testsupport.RequireNoError(t, err)
+	s.runStep(t, "promote")
+	s.runStep(t, "retire", "--yes")
+	response, err := connectEtcd(t, etcdTargetPort).TimeToLive(ctx, lease.ID)
+	testsupport.RequireNoError(t, err)
+	requireEqual(t, "the TTL of the revoked lease", -1, response.TTL)
+}
+
 func TestReleasedMigrationFromEtcdFinishes(t *testing.T) { startEtcdSite(t, getOwnBinary(t)).finish(t) }
 
 func TestRollingUpgradeDuringAMigrationFromEtcd(t *testing.T) {
@@ -151,16 +181,11 @@ func TestRollingUpgradeDuringAMigrationFromEtcd(t *testing.T) {
 			}
 		}
 	})
-	for index, arguments := range s.arguments {
+	for index := range s.servers {
 		for range 10 {
 			<-writeSignal
 		}
-		s.servers[index].SendSignal(syscall.SIGTERM)
-		<-s.servers[index].Exited()
-		s.servers[index] = startBinary(t, getOwnBinary(t), arguments...)
-		for _, port := range []int{etcdGatewayPort, etcdGatewayPort + 1} {
-			listPairs(t, connectEtcd(t, port), "/")
-		}
+		s.upgradeServer(t, index)
 	}
 	s.finish(t)
 	stopWriter()

@@ -90,8 +90,9 @@ func (s Site) endUnanchoredLeases(ctx context.Context, epoch protocol.Epoch) err
 // listEndedLeases returns the unanchored leases, except those that clients have granted on a member directly.
 func (s Site) listEndedLeases(ctx context.Context, side protocol.Side) (endedIDs []int64, err error) {
 	leaseIDs, err := s.listUnanchoredLeases(ctx, side)
-	if err != nil {
-		return nil, err
+	// A migration without an id was begun by v0.3.0, whose leases cannot be told from those.
+	if err != nil || s.Migration == 0 {
+		return leaseIDs, err
 	}
 	recordedTTLs, err := readTTLs(ctx, s.Clusters[side], leaseIDs, protocol.NewRecordsRequest)
 	for index, recordedTTL := range recordedTTLs {
