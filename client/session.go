@@ -269,7 +269,7 @@ func (c *Client) runSession(ctx context.Context, s *session, open openFunc, hell
 	opened, err := open(ctx, s.target, hello, func() {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.router.HandleConnect(s.id)
+		c.router.HandleConnect(time.Now(), s.id)
 	})
 	if err != nil {
 		c.endSession(s, err)

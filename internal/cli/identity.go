@@ -74,14 +74,33 @@ func newOperatorDialer(command *cobra.Command, migration *plan.Plan) (network.Di
 	return certs.NewDialer(credentials, network.DialTCP, migration), err
 }
 
-// listenForDebug is plaintext on loopback. Elsewhere it admits operators and monitors, using --identity.
+// findPlannedIdentity returns the root of the certificates in the --plan of a bridge or a gateway, and the identity of
+// its --name. The root is "" without a plan.
+func findPlannedIdentity(command *cobra.Command) (root string, identity security.Identity, err error) {
+	getFlag := func(name string) string {
+		value, _ := command.Flags().GetString(name) // A node or an orchestrator has no plan.
+		return value
+	}
+	options := gatewayOptions{planPath: getFlag("plan"), siteName: getFlag("site"), name: getFlag("name")}
+	if options.planPath == "" {
+		return "", security.Identity{Role: security.RoleNode}, nil
+	}
+	site, root, err := options.loadSite()
+	return root, options.getIdentity(site), err
+}
+
+// listenForDebug is plaintext on loopback. Elsewhere it admits operators and monitors, with the server's identity.
 func listenForDebug(command *cobra.Command, address string) (net.Listener, error) {
 	var policy security.Policy
 	var err error
 	if !security.IsLoopback(address) {
-		policy, err = loadPolicy(command, "", security.Identity{Role: security.RoleNode},
-			security.Identity{Role: security.RoleBridge},
-			security.Identity{Role: security.RoleGateway}, certs.Orchestrator)
+		root, identity, planErr := findPlannedIdentity(command)
+		if planErr != nil {
+			return nil, planErr
+		}
+		policy, err = loadPolicy(command, root, identity, security.Identity{Role: security.RoleNode},
+			security.Identity{Role: security.RoleBridge}, security.Identity{Role: security.RoleGateway},
+			certs.Orchestrator)
 	}
 	// Nobody else dials this address by name, so the flag gives the host to listen on.
 	policy.BindHost = ""

@@ -87,16 +87,21 @@ func (o *gatewayOptions) loadSite() (site plan.Site, certsRoot string, err error
 	return site, loaded.Certs, err
 }
 
+// getIdentity returns the default identity, which is that of the bridge if site has one of that name.
+func (o *gatewayOptions) getIdentity(site plan.Site) security.Identity {
+	if _, err := site.GetBridge(o.name); err == nil {
+		return certs.GetBridge(site.Name, o.name)
+	}
+	return certs.GetGateway(site.Name, o.name)
+}
+
 // findInSite returns the gateway's entry in site, or else its flags, and its default identity.
 func (o *gatewayOptions) findInSite(site plan.Site) (plan.Gateway, security.Identity, error) {
-	own, identity := plan.Gateway{Name: o.name, Address: o.listen}, certs.GetGateway(site.Name, o.name)
+	own, identity := plan.Gateway{Name: o.name, Address: o.listen}, o.getIdentity(site)
 	for _, planned := range site.ListAllGateways() {
 		if planned.Name == o.name {
 			own = planned
 		}
-	}
-	if _, err := site.GetBridge(o.name); err == nil {
-		identity = certs.GetBridge(site.Name, o.name)
 	}
 	if own.Address == "" {
 		return own, identity, fmt.Errorf("--listen is required, because no plan has a gateway called %q", o.name)

@@ -25,7 +25,7 @@ func (s admittedService) Do(ctx context.Context, request *kv.Request) (*kv.Respo
 	if request.Renew != nil {
 		return s.Service.Do(ctx, request)
 	}
-	class := admission.Read
+	class := admission.GetReadClass(request, false)
 	if request.IsWrite() {
 		class = admission.Write
 	}

@@ -13,14 +13,14 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// stalledPool answers only renewals.
+// stalledPool answers only renewals and monotonic reads.
 type stalledPool struct {
 	kv.Service
 	requestCount atomic.Int64
 }
 
 func (p *stalledPool) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
-	if request.Renew != nil {
+	if request.Renew != nil || request.Monotonic {
 		return &kv.Response{}, nil
 	}
 	p.requestCount.Add(1)
@@ -56,6 +56,26 @@ func TestOnlyUnsentRequestsAreShedAndRenewalsDoNotWait(t *testing.T) {
 		if shed, sent := shedCount.Load(), pool.requestCount.Load(); shed == 0 || shed+sent != writeCount {
 			t.Errorf("%d writes were shed and %d sent, expected some to be shed and the rest of %d to be sent", shed,
 				sent, writeCount)
+		}
+	})
+}
+
+func TestMonotonicReadPassesReadsThatAwaitAQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		service := admittedService{&stalledPool{}, admission.NewQueue()}
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		defer cancel()
+		tasks.Go(func() { service.queue.Run(ctx) })
+		for range 5000 {
+			tasks.Go(func() { _, _ = service.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}}) })
+		}
+		time.Sleep(time.Second)
+		start := time.Now()
+		if _, err := service.Do(ctx, &kv.Request{GetRevision: &kv.RevisionRequest{}, Monotonic: true}); err != nil ||
+			time.Since(start) > time.Second {
+			t.Errorf("a monotonic read waited %v behind linearizable ones; error: %v", time.Since(start), err)
 		}
 	})
 }

@@ -3,8 +3,10 @@ package gateway_test
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 
+	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -41,4 +43,16 @@ func TestEndpointsReportWhatEtcdctlNeeds(t *testing.T) {
 			return nil
 		})
 	}
+}
+
+func TestGatewayWithoutAPlanListsTheDedicatedGateways(t *testing.T) {
+	t.Parallel()
+	s := startSiteWithConfig(t, testbed.Config{GatewayCount: 2})
+	s.runSteps("seed", "move all", "promote", "retire")
+	s.testbed.Select(0, testbed.RoleSource).Terminate()
+	address := s.Source.Endpoints[0]
+	startGateway(t, "--name", "old-1", "--listen", address,
+		"--cluster", "target", "--version", "v2", "--endpoints", strings.Join(s.Target.Endpoints, ","))
+	etcd := s.connectEtcd([]string{address})
+	s.waitUntil(func() error { return s.checkMembers(etcd, append(s.ListGateways(), address)) })
 }

@@ -98,6 +98,10 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 		WriteSnapshot: func(ctx context.Context, output io.Writer) error {
 			return cluster.WriteBackup(ctx, output, tracker.keyspace, tracker.ListClients()...)
 		},
+		// The gateways of bridges may have stopped after a retire.
+		AreAddedURLsComplete: func() bool {
+			return slices.ContainsFunc(tracker.getTopology().Gateways, func(g kv.Server) bool { return g.IsDedicated })
+		},
 		ListAddedURLs: func() []string {
 			return append(security.ListURLs(listener, tracker.getTopology().ListGatewayAddresses()...),
 				listVoterURLs()...)

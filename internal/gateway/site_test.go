@@ -42,10 +42,15 @@ type site struct {
 }
 
 func startSite(tb testing.TB, etcdGroups ...plan.EtcdGroup) *site {
+	config := testbed.Config{}
+	config.EtcdGroups = etcdGroups
+	return startSiteWithConfig(tb, config)
+}
+
+func startSiteWithConfig(tb testing.TB, config testbed.Config) *site {
 	testsupport.SkipIfShort(tb)
 	stalls, startedAt := testsupport.StartStallMeter(tb), time.Now()
-	config := testbed.Config{Groups: []string{"native"}}
-	config.EtcdGroups = etcdGroups
+	config.Groups = []string{"native"}
 	bed := testsite.Start(tb, config)
 	monitor := testbed.StartMonitor(bed.Plan, nil)
 	tb.Cleanup(monitor.Close)

@@ -48,8 +48,8 @@ func (n *Node) dispatch(
 		return response, err
 	}
 	arrivedAt := time.Now()
-	permit, err := n.admission.Acquire(ctx, getAdmissionGroup(request.Group), getReadClass(request, isForwarded),
-		request.GetSize())
+	permit, err := n.admission.Acquire(ctx, getAdmissionGroup(request.Group),
+		admission.GetReadClass(request, isForwarded), request.GetSize())
 	if err != nil {
 		return nil, err
 	}
@@ -70,18 +70,6 @@ func getReplySize(response *kv.Response) int {
 
 // getAdmissionGroup gives stock etcd clients, which name no group, one share whether they use this node or a gateway.
 func getAdmissionGroup(group string) string { return cmp.Or(group, kv.GatewayGroup) }
-
-func getReadClass(request *kv.Request, isForwarded bool) admission.Class {
-	switch {
-	case isForwarded:
-		return admission.ForwardedRead
-	case request.Monotonic:
-		return admission.MonotonicRead
-	case request.IsDeferred:
-		return admission.DeferredRead
-	}
-	return admission.Read
-}
 
 // fillGroups sets the sessions and the load of each group that has either.
 func (n *Node) fillGroups(status *replication.Status) {

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 
+	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/store/serving"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -26,7 +27,7 @@ func (n *Node) DoBatch(ctx context.Context, requests []*kv.Request, responses []
 	if group == "" && requests[0].GroupEpoch != 0 {
 		group = kv.DefaultGroup
 	}
-	permit, err := n.admission.AcquireBatch(ctx, getAdmissionGroup(group), getReadClass(requests[0], false),
+	permit, err := n.admission.AcquireBatch(ctx, getAdmissionGroup(group), admission.GetReadClass(requests[0], false),
 		len(requests), 0)
 	if err != nil {
 		return err

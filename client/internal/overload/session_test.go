@@ -37,7 +37,7 @@ func dialSession(c *client, id route.SessionID, n *node) *session {
 	s.toNode.send(0, func() {
 		// The kernel accepts the connection.
 		s.toClient.send(0, func() {
-			c.router.HandleConnect(id)
+			c.router.HandleConnect(c.GetTime(), id)
 			s.sendToNode(dialCost, func() {
 				n.sessions = append(n.sessions, s)
 				s.sendUpdate(kv.Update{

@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/zorvanne/cutover/kv"
+)
 
 // Class separates requests that wait for different things, so that a stall of one class holds up no other.
 type Class uint8
@@ -59,6 +63,19 @@ func GetWriteClass(applyCost Cost, isForwarded bool) Class {
 		return classes[1]
 	}
 	return classes[2]
+}
+
+// GetReadClass returns the class of a request that is no write.
+func GetReadClass(request *kv.Request, isForwarded bool) Class {
+	switch {
+	case isForwarded:
+		return ForwardedRead
+	case request.Monotonic:
+		return MonotonicRead
+	case request.IsDeferred:
+		return DeferredRead
+	}
+	return Read
 }
 
 // IsExclusive reports whether a node runs only one request of c at a time.

@@ -42,9 +42,9 @@ func hasData(notice kv.Notice) bool {
 }
 
 // HandleConnect records that a host has accepted a dial, whose handshakes are still to come.
-func (r *Router) HandleConnect(id SessionID) {
-	if s := r.findSession(id); s != nil {
-		s.isConnected = true
+func (r *Router) HandleConnect(now time.Time, id SessionID) {
+	if s := r.findSession(id); s != nil && !s.isConnected {
+		s.isConnected, s.connectedAt = true, now
 	}
 }
 
@@ -133,12 +133,12 @@ func (r *Router) dialNextEndpoint(index int) {
 }
 
 // hasUnexpiredDial reports whether a cluster has a pending dial within its timeout from startedAt:
-// acceptTimeout, or noticeTimeout once the host has accepted the connection.
+// acceptTimeout, or noticeTimeout once the host has accepted the connection. Only three round trips follow that.
 func (r *Router) hasUnexpiredDial(index int, startedAt time.Time, acceptTimeout, noticeTimeout time.Duration) bool {
 	return slices.ContainsFunc(r.sessions, func(s *Session) bool {
 		timeout := acceptTimeout
 		if s.isConnected {
-			timeout = noticeTimeout
+			timeout = min(noticeTimeout, max(s.connectedAt.Sub(startedAt), 0)+maxHandshakeDuration-maxRoundTrip)
 		}
 		return s.Cluster == index && !s.open && !r.hasPassed(startedAt.Add(timeout))
 	})

@@ -13,7 +13,7 @@ func TestStartWaitsBrieflyForAConnectedHost(t *testing.T) {
 	paused := s.sessions[slices.IndexFunc(s.sessions, func(session *simulatedSession) bool {
 		return session.cluster == 1
 	})]
-	s.router.HandleConnect(paused.id)
+	s.router.HandleConnect(s.now, paused.id)
 	elapsed := s.runUntil(noticeMargin+maxHandshakeDuration+4*tickInterval, "the source serves", func() bool {
 		return s.isServedBy(0)
 	})
@@ -43,7 +43,7 @@ func TestStartComparesADistantCluster(t *testing.T) {
 	s.setCluster(1, simulatedNode{paused: true})
 	s.runFor(roundTrip)
 	for _, session := range s.sessions {
-		s.router.HandleConnect(session.id)
+		s.router.HandleConnect(s.now, session.id)
 	}
 	// TLS, HTTP/2 and the session each have a handshake.
 	s.runFor(3 * roundTrip)
@@ -51,4 +51,16 @@ func TestStartComparesADistantCluster(t *testing.T) {
 	s.requireTrue(s.dialCount == 1+comparedNodeCount, "%d dials, expected none to be replaced", s.dialCount)
 	s.setCluster(1, simulatedNode{})
 	s.runUntil(3*tickInterval, "the client has started", s.router.HasStarted)
+}
+
+func TestStartIgnoresAPausedClusterWithinTheRequestBound(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.setCluster(1, simulatedNode{paused: true})
+	s.runUntil(maxFaultWait-normalDelay, "the source serves", func() bool {
+		// The kernel of a paused node accepts a connection at once.
+		for _, session := range s.sessions {
+			s.router.HandleConnect(s.now, session.id)
+		}
+		return s.isServedBy(0)
+	})
 }

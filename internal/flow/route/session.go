@@ -51,6 +51,7 @@ type Session struct {
 	latency time.Duration
 
 	dialedAt         time.Time
+	connectedAt      time.Time
 	openedAt         time.Time
 	receivedAt       time.Time
 	servingChangedAt time.Time

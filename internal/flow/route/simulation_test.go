@@ -214,7 +214,7 @@ func (s *simulation) advanceSession(session *simulatedSession) {
 	if node.paused {
 		return
 	}
-	s.router.HandleConnect(session.id)
+	s.router.HandleConnect(s.now, session.id)
 	if session.isPinged && !node.isOneWay {
 		session.isPinged, session.pongAt = false, s.drawArrival(node)
 	}

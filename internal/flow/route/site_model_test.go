@@ -383,7 +383,7 @@ func (m *siteModel) advanceSession(s *modelSession) {
 	if c == nil {
 		return
 	}
-	m.router.HandleConnect(s.id)
+	m.router.HandleConnect(m.now, s.id)
 	notice := *cmp.Or(c.staleNotice, &m.notice)
 	notice.Cluster, notice.Serving, notice.Keyspace = c.name, c.isServing(s), cmp.Or(notice.Keyspace, modelKeyspace)
 	if m.router.IsForeign(notice) {

@@ -43,7 +43,8 @@ var errNotServing = status.Error(codes.Unavailable, "cutover: this server is cut
 var errStopping = status.Error(codes.Unavailable, "cutover: this server is stopping; reconnect to another")
 
 var errUnknownMembers = status.Error(codes.FailedPrecondition,
-	"cutover: this node cannot list members, because it was started without --etcd-endpoints")
+	"cutover: this server cannot list members: a node needs --etcd-endpoints, and a gateway needs --plan or a site "+
+		"with dedicated gateways")
 
 // lockDelayError has a code that no stock client repeats, and that npm counts as no failure of the host.
 type lockDelayError struct {

@@ -50,8 +50,10 @@ type Member struct {
 	Cluster, Name string
 	// ClientURLs are the addresses of this process, such as "http://10.0.0.1:2379".
 	ClientURLs []string
-	// SiteURLs are the addresses of all the site's v1 nodes and gateways. MemberList fails without them.
-	SiteURLs []string
+	// SiteURLs are the addresses of all the site's v1 nodes and gateways. MemberList fails without them, unless
+	// AreAddedURLsComplete is set and returns true.
+	SiteURLs             []string
+	AreAddedURLsComplete func() bool
 	// ListAddedURLs, if set, returns the addresses of nodes that SiteURLs may lack, because they were added later.
 	ListAddedURLs func() []string
 	// IsRetired, if set, reports whether one of SiteURLs belongs to a retired node, which MemberList omits.
@@ -225,7 +227,7 @@ func (s *server) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.Alarm
 // gives a partial list: clientv3 with AutoSyncInterval replaces its endpoints with the answer, and keeps them on an
 // error.
 func (s *server) MemberList(ctx context.Context, _ *pb.MemberListRequest) (*pb.MemberListResponse, error) {
-	if len(s.member.SiteURLs) == 0 {
+	if len(s.member.SiteURLs) == 0 && (s.member.AreAddedURLsComplete == nil || !s.member.AreAddedURLsComplete()) {
 		return nil, errUnknownMembers
 	}
 	members := []*pb.Member{{ID: s.memberID, Name: s.member.Name, ClientURLs: s.listClientURLs(ctx)}}
