@@ -328,7 +328,15 @@ func (m *member) readHash(ctx context.Context, revision int64) (*pb.HashKVRespon
 	if _, err := m.readHeaderWithTimeout(ctx); err != nil {
 		return nil, err
 	}
-	return pb.NewMaintenanceClient(m).HashKV(ctx, &pb.HashKVRequest{Revision: revision})
+	hash, err := pb.NewMaintenanceClient(m).HashKV(ctx, &pb.HashKVRequest{Revision: revision})
+	if errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		// Earlier releases hash the compaction's own revision only as the current one.
+		current, currentErr := pb.NewMaintenanceClient(m).HashKV(ctx, &pb.HashKVRequest{})
+		if currentErr == nil && current.Header.Revision == revision {
+			return current, nil
+		}
+	}
+	return hash, err
 }
 
 func (i *inspection) checkReservedKeys(ctx context.Context, side protocol.Side) error {

@@ -75,6 +75,14 @@ func (m *scriptedMember) Status(context.Context, *pb.StatusRequest) (*pb.StatusR
 	return &pb.StatusResponse{Header: newScriptedHeader(), Leader: 1, Version: m.version}, nil
 }
 
+// HashKV is that of etcd 3.4.
+func (m *scriptedMember) HashKV(_ context.Context, request *pb.HashKVRequest) (*pb.HashKVResponse, error) {
+	if m.isCompacted && request.Revision != 0 {
+		return nil, rpctypes.ErrGRPCCompacted
+	}
+	return &pb.HashKVResponse{Header: newScriptedHeader()}, nil
+}
+
 // Watch is etcd's sendLoop after a pause: it answers a progress request that has arrived meanwhile before it
 // announces the watch, and holds the event back until then.
 func (m *scriptedMember) Watch(stream pb.Watch_WatchServer) error {
@@ -189,5 +197,14 @@ func TestMemberIsStoppedOnlyIfItsPeerAddressIsClosedToo(t *testing.T) {
 		if err == nil || errors.Is(err, ErrMemberStopped) == isPeerOpen {
 			t.Errorf("with the peer address open (%t) the count returned %v", isPeerOpen, err)
 		}
+	}
+}
+
+func TestMemberThatIsCompactedAtItsCurrentRevisionIsHashed(t *testing.T) {
+	hashed := (&scriptedMember{version: "3.4.23", isCompacted: true}).connect(t).members[0]
+	_, err := hashed.readHash(t.Context(), 2)
+	testsupport.RequireNoError(t, err)
+	if _, err := hashed.readHash(t.Context(), 1); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		t.Errorf("the hash at revision 1 returned %v, expected %v", err, rpctypes.ErrGRPCCompacted)
 	}
 }
