@@ -102,8 +102,8 @@ func (m *member) recordAnswer() {
 	}
 }
 
-func (m *member) abandonCalls() {
-	time.AfterFunc(abandonDelay, m.cancelCalls)
+func (m *member) abandonCalls(delay time.Duration) {
+	time.AfterFunc(delay, m.cancelCalls)
 	m.callContext, m.cancelCalls = context.WithCancel(context.Background())
 }
 
@@ -111,7 +111,7 @@ func (m *member) abandonCalls() {
 func (m *member) markFailed() {
 	if m.isHealthy {
 		m.isHealthy = false
-		m.abandonCalls()
+		m.abandonCalls(abandonDelay)
 	}
 }
 
@@ -130,6 +130,9 @@ type memberSet struct {
 	probed chan struct{}
 	// contactTime is that of the last answer to a call or probe, or an hour before the start.
 	contactTime time.Time
+	// retryContext is that of the retries of the calls since the last AbandonCalls.
+	retryContext  context.Context
+	cancelRetries context.CancelFunc
 }
 
 func newMemberSet(addresses []string, dial func(address string) (*grpc.ClientConn, error)) (*memberSet, error) {
@@ -138,6 +141,7 @@ func newMemberSet(addresses []string, dial func(address string) (*grpc.ClientCon
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &memberSet{stopProbes: cancel, probed: make(chan struct{}), contactTime: time.Now().Add(-time.Hour)}
+	s.retryContext, s.cancelRetries = context.WithCancel(context.Background())
 	for _, address := range addresses {
 		connections, err := newMemberConnections(address, dial)
 		if err != nil {
@@ -224,7 +228,7 @@ func (s *memberSet) recordProbe(probed *member, start time.Time, header *pb.Resp
 	isReelected := probed.leaderHeader != nil && header != nil
 	if probed.isHealthy && status.Header.RaftTerm != probed.status.Header.RaftTerm && !isReelected {
 		// etcd answers a proposal that an election has dropped only after 7 s.
-		probed.abandonCalls()
+		probed.abandonCalls(abandonDelay)
 	}
 	probed.leaderHeader = header
 	probed.isHealthy, probed.status, s.contactTime = true, status, time.Now()
@@ -244,6 +248,24 @@ func (s *memberSet) AbandonStalledCalls() {
 			candidate.markFailed()
 		}
 	}
+}
+
+// AbandonCalls cancels the calls in progress that have not ended after idleTimeout, for a caller whose primary the
+// cluster no longer is. One with stalled disks may still answer every probe.
+func (s *memberSet) AbandonCalls() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	time.AfterFunc(idleTimeout, s.cancelRetries)
+	s.retryContext, s.cancelRetries = context.WithCancel(context.Background())
+	for _, candidate := range s.members {
+		candidate.abandonCalls(idleTimeout)
+	}
+}
+
+func (s *memberSet) getRetryContext() context.Context {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.retryContext
 }
 
 // GetStatus returns a recent status of the member that would get a call now, or nil if there is none.

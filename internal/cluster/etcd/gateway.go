@@ -192,10 +192,11 @@ func (g *Gateway) executeRead(ctx context.Context, epoch protocol.Epoch,
 
 // Txn executes a client's transaction. A range, put or delete is a transaction of one operation.
 func (g *Gateway) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
-	request, err := protocol.Clip(request)
+	clipped, err := protocol.Clip(request)
 	if err != nil {
 		return nil, err
 	}
+	request = protocol.GroupOperations(clipped)
 	var response *pb.TxnResponse
 	err = g.repeatAttempt(ctx, func(epoch protocol.Epoch, _ Cluster) (err error) {
 		if protocol.IsReadOnly(request) {
@@ -210,6 +211,9 @@ func (g *Gateway) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespo
 	})
 	if err != nil {
 		return nil, err
+	}
+	if request != clipped {
+		protocol.UngroupResponses(clipped, response)
 	}
 	return response, nil
 }

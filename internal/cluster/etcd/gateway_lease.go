@@ -15,8 +15,13 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
 
-// standbyCheckTimeout bounds the wait of a grant for the standby, which may then still have the id's earlier lease.
-const standbyCheckTimeout = time.Second
+const (
+	// standbyCheckTimeout bounds the wait of a grant for the standby, which may then still have the id's earlier lease.
+	standbyCheckTimeout = time.Second
+	// maxDrainWait is for how long a drain may hold a revocation. It leaves time to end the drain and to revoke within
+	// the 2 s that a write may wait.
+	maxDrainWait = 1500 * time.Millisecond
+)
 
 // Grant grants and anchors a lease. The anchor takes a revision, unlike etcd's own grant.
 func (g *Gateway) Grant(ctx context.Context, requested protocol.Lease) (protocol.Lease, error) {
@@ -262,11 +267,19 @@ func (g *Gateway) Revoke(ctx context.Context, leaseID int64) error {
 	hasExisted, isRechecked := false, false
 	// revokedEpoch is the one in which etcd has applied the revocation, or nil. Another could end the id's next lease.
 	var revokedEpoch *protocol.Epoch
+	// drainStart is when the call was first held in the epoch drainNumber.
+	var drainNumber uint64
+	var drainStart time.Duration
 	return g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) error {
 		if revokedEpoch != nil && revokedEpoch.Tenure == epoch.Tenure {
 			return g.confirmResult(ctx, epoch, nil)
 		}
 		if epoch.Mode == protocol.ModeDraining {
+			if now := g.Clock.GetTime(); drainNumber != epoch.Number {
+				drainNumber, drainStart = epoch.Number, now
+			} else if now-drainStart >= maxDrainWait {
+				g.endDrain(ctx, epoch)
+			}
 			return errRetry
 		}
 		start := g.Clock.GetTime()
@@ -298,6 +311,15 @@ func (g *Gateway) Revoke(ctx context.Context, leaseID int64) error {
 		revokedEpoch = &epoch
 		return g.confirmResult(ctx, epoch, nil)
 	})
+}
+
+// endDrain ends that of epoch, whose handover has lost its orchestrator or waits for a member. The caller tries again
+// after an error.
+func (g *Gateway) endDrain(ctx context.Context, epoch protocol.Epoch) {
+	if state, err := g.observeState(ctx, epoch.Primary, 0); err == nil && state.Epoch == epoch {
+		_ = g.writeStep(ctx, state.PlanDrainEnd())
+		_, _ = g.observeState(ctx, epoch.Primary, 0) // PollEpoch finds the new epoch too, but later.
+	}
 }
 
 // InspectLease answers with GrantedTTL 0 if the lease has ended.

@@ -54,10 +54,14 @@ func (c *Client) sendV2Txn(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResp
 	request.ID = c.v2Writers.acquireID()
 	request.OldestPending = request.ID.Sequence
 	defer c.v2Writers.releaseID(request.ID)
+	retryContext := c.getRetryContext()
 	response, firstErr := c.callV2Node(ctx, request)
 	if !isNodeFailure(firstErr) || errors.Is(firstErr, ErrNotSent) {
 		return response, firstErr
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(retryContext, cancel)()
 	for start := time.Now(); time.Since(start) < idleTimeout && ctx.Err() == nil; {
 		response, err := c.callV2Node(ctx, request)
 		if err == nil && response.Succeeded {

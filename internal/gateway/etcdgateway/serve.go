@@ -141,15 +141,21 @@ func (s *Server) checkHealth(ctx context.Context) {
 func (s *Server) IsServing() bool { return int64(s.site.Clock.GetTime()) < s.servingUntil.Load() }
 
 // observeClusters logs the changes of the epoch and of each cluster's errors. It also ends the calls that wait for a
-// unresponsive cluster on which the epoch no longer depends, as after a detach or a takeover.
+// unresponsive cluster or a former primary on which the epoch no longer depends, as after a detach or a takeover.
 func (s *Server) observeClusters(ctx context.Context, refuseSource context.CancelCauseFunc) {
 	var loggedEpoch protocol.Epoch
 	var hadErrors [2]bool
 	var loggedProblem error
+	// soleTenure is the last one that was seen outside sync mode.
+	var soleTenure uint64
 	wakeup.RunEvery(ctx, healthInterval/4, func() {
 		epoch := s.site.GetEpoch()
-		if !epoch.IsSync() {
-			s.site.clients[epoch.Primary.GetOther()].AbandonStalledCalls()
+		if other := s.site.clients[epoch.Primary.GetOther()]; !epoch.IsSync() {
+			other.AbandonStalledCalls()
+			if soleTenure != epoch.Tenure {
+				soleTenure = epoch.Tenure
+				other.AbandonCalls()
+			}
 		}
 		if epoch != loggedEpoch {
 			loggedEpoch = epoch

@@ -13,6 +13,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -30,6 +31,8 @@ type service struct {
 	logger                                 *slog.Logger
 	failureLog                             rate.Sometimes
 	readSlots, sharedReadSlots, writeSlots *slots
+	// revocationSlots are separate, because a drain holds only revocations.
+	revocationSlots *slots
 	// failedCount and writes are for etcd.GatewayStatus.
 	failedCount atomic.Int64
 	writes      latencyTracker
@@ -38,7 +41,7 @@ type service struct {
 func newService(site siteUpstream, logger *slog.Logger) *service {
 	ctx, cancel := context.WithCancel(context.Background())
 	return &service{gateway: site.Gateway, history: newHistory(site), stopBatches: cancel, logger: logger,
-		readSlots: newAdaptiveSlots(), writeSlots: newAdaptiveSlots(),
+		readSlots: newAdaptiveSlots(), writeSlots: newAdaptiveSlots(), revocationSlots: newAdaptiveSlots(),
 		sharedReadSlots: &slots{minCount: sharedReadSlotCount, maxCount: sharedReadSlotCount},
 		failureLog:      rate.Sometimes{Interval: time.Second},
 		keyReader:       newKeyReader(ctx, site.Txn),
@@ -93,6 +96,8 @@ func (s *service) Do(ctx context.Context, request *kv.Request) (*kv.Response, er
 
 func (s *service) selectSlots(request *kv.Request) *slots {
 	switch {
+	case request.Revoke != nil:
+		return s.revocationSlots
 	case request.IsWrite():
 		return s.writeSlots
 	case isSharedRead(request.Op):
@@ -114,16 +119,17 @@ func (s *service) executeRequest(ctx context.Context, request *kv.Request) (*kv.
 		}
 		return &kv.Response{}, err
 	case request.Grant != nil:
-		lease, err := s.gateway.Grant(ctx, protocol.Lease{ID: int64(request.Grant.ID), TTL: request.Grant.TTLSeconds})
-		return &kv.Response{Leases: []kv.Lease{{ID: kv.LeaseID(lease.ID), TTLSeconds: lease.TTL}}}, err
+		ttl := max(request.Grant.TTLSeconds, lease.MinTTLSeconds)
+		granted, err := s.gateway.Grant(ctx, protocol.Lease{ID: int64(request.Grant.ID), TTL: ttl})
+		return &kv.Response{Leases: []kv.Lease{{ID: kv.LeaseID(granted.ID), TTLSeconds: granted.TTL}}}, err
 	case request.Revoke != nil:
 		return &kv.Response{}, s.gateway.Revoke(ctx, int64(request.Revoke.ID))
 	case request.Renew != nil:
 		return s.renewLeases(ctx, request.Renew.IDs)
 	case request.InspectLease != nil:
-		lease, err := s.gateway.InspectLease(ctx, int64(request.InspectLease.ID), request.InspectLease.WithKeys)
-		return &kv.Response{Leases: []kv.Lease{{ID: request.InspectLease.ID, TTLSeconds: lease.GetGrantedTTL(),
-			RemainingSeconds: lease.GetTTL(), Keys: lease.GetKeys()}}}, err
+		found, err := s.gateway.InspectLease(ctx, int64(request.InspectLease.ID), request.InspectLease.WithKeys)
+		return &kv.Response{Leases: []kv.Lease{{ID: request.InspectLease.ID, TTLSeconds: found.GetGrantedTTL(),
+			RemainingSeconds: found.GetTTL(), Keys: found.GetKeys()}}}, err
 	case request.ListLeases != nil:
 		leaseIDs, err := s.gateway.ListLeaseIDs(ctx)
 		response := &kv.Response{Leases: make([]kv.Lease, len(leaseIDs))}

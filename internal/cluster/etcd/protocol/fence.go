@@ -85,7 +85,7 @@ func UnwrapRead(side Side, id MigrationID, response *pb.TxnResponse) (Epoch, err
 }
 
 // Wrap returns a transaction that executes request only in epoch. In another epoch it has not succeeded, or fails
-// because a lease is not found. It needs two more operations than request under etcd's --max-txn-ops.
+// because a lease is not found.
 func Wrap(id MigrationID, epoch Epoch, request *pb.TxnRequest) *pb.TxnRequest {
 	if epoch.RequiresAnchors() {
 		request = requireAnchors(request)

@@ -1,0 +1,54 @@
+package etcdmirror
+
+import (
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+)
+
+// revokeInDrain starts step, calls inject once the primary drains, and requires that a revocation then takes under 2 s.
+func (r scriptedRun) revokeInDrain(step core.Step, inject func()) {
+	r.t.Helper()
+	primary := r.getPrimary()
+	leaseID := r.grantLease(r.gateways[0].Gateway, longTTL)
+	r.putKey("lock", "holder", leaseID)
+	r.startTask(func() { r.runStep(step, stepTimeout) })
+	for r.clusters[primary].getState(primary).Epoch.Mode != protocol.ModeDraining && r.ctx.Err() == nil {
+		r.sleep(time.Millisecond)
+	}
+	inject()
+	r.sleep(200 * time.Millisecond)
+	if err := r.gateways[0].Revoke(r.withTimeout(r.ctx, 2*time.Second), leaseID); err != nil {
+		r.reportFailure("no progress: the revocation has failed: %v", err)
+	}
+	r.requireValue("lock", "")
+}
+
+func TestDrainWithoutAnOrchestratorHoldsNoRevocationForGood(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep)
+		r.revokeInDrain(promoteStep, func() {
+			r.pauseProcesses([]*process{r.processes[len(r.processes)-1], r.leader.process}, 10*time.Second)
+		})
+		r.sleep(15 * time.Second)
+		r.runSteps(promoteStep)
+		r.requireValue("lock", "")
+	})
+}
+
+func TestRollbackThatWaitsForAMemberHoldsNoRevocationForGood(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep, promoteStep)
+		r.revokeInDrain(rollbackStep, func() {
+			r.clusters[protocol.Source].formerLeader.pausedUntil = r.now + 10*time.Second
+			r.startElection(protocol.Source, r.latency)
+		})
+		r.sleep(15 * time.Second)
+		if !r.clusters[protocol.Source].getState(protocol.Source).IsPrimary() {
+			r.reportFailure("no progress: the source is not the primary after its member has returned")
+		}
+		r.requireValue("lock", "")
+	})
+}
