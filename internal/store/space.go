@@ -70,6 +70,10 @@ func (n *Node) newWriteCommand(v *state.View, request *kv.Request) state.Command
 
 func (s *Space) fillStatus(v *state.View, status *replication.Status) {
 	status.DatabaseBytes, status.MaxDatabaseBytes = v.DatabaseBytes, s.getDatabaseLimit(v)
+	if !v.Control.ClaimsAuthority(v.Name) {
+		// A standby proposes no writes, and a seed must fit its own limit, whatever that of an earlier primary was.
+		status.MaxDatabaseBytes = s.getOwnLimit()
+	}
 	status.MaxRetainedBytes = min(v.Control.Link.RetentionBytes,
 		cmp.Or(s.getRetentionLimit(), v.Control.Link.RetentionBytes))
 }
