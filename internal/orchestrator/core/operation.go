@@ -187,6 +187,8 @@ type taskMemory struct {
 	admitted    float64
 	// priorLatencies has each cluster's sustained write latency from before the move could have raised it.
 	priorLatencies [2]time.Duration
+	// standbySequence is what each lagging node of the target must reach before the task starts.
+	standbySequence replication.Sequence
 	// hooks is indexed by name.
 	hooks map[string]*hookPoll
 	// firstCount and firstCountTime are the first nonzero progress count, for estimates.
@@ -271,7 +273,7 @@ func (t *tick) advanceOperation() {
 		t.blockTask(failed)
 		return
 	}
-	if !t.waitForHooks(task) {
+	if !t.waitForStandbyNodes(task) && !t.waitForHooks(task) {
 		t.runTask(task)
 	}
 }

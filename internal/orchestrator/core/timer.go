@@ -46,6 +46,7 @@ const (
 	timerBrokenLink
 	timerUnknownClientCount
 	timerOperation
+	timerStandbyNodes
 )
 
 // timerKey identifies a timer. A change of value restarts it.
