@@ -52,9 +52,8 @@ type direction struct {
 	observeLag   LagObserver
 }
 
-// Run seeds and mirrors until ctx ends.
+// Run seeds and mirrors until ctx ends. The caller keeps both clients polling.
 func Run(ctx context.Context, config Config) {
-	config.Source.OtherCluster, config.Target.OtherCluster = config.Target, config.Source
 	var group sync.WaitGroup
 	for _, d := range []*direction{
 		{config.Name, config.PlannedNames, config.Source, config.Target,
@@ -62,7 +61,8 @@ func Run(ctx context.Context, config Config) {
 		{config.Name, config.PlannedNames, config.Target, config.Source,
 			config.Logger.With("direction", "target to source"), config.ObserveReverseLag},
 	} {
-		group.Go(func() { d.from.Run(ctx) })
+		d.from.OtherCluster.Store(d.to)
+		defer d.from.OtherCluster.Store(nil)
 		group.Go(func() { d.repeatTask(ctx, "mirror", d.mirrorChanges) })
 		group.Go(func() { d.repeatTask(ctx, "seed", d.advanceSeed) })
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/zorvanne/cutover/internal/bridge"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/internal/gateway"
@@ -15,9 +14,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
-	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
-	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -70,58 +67,20 @@ func serveBridge(
 	if err != nil {
 		return err
 	}
-	sourceListener, err := policy.Listen(network.ClassLink, addresses.SourceRelay, security.ProtocolGRPC,
-		certs.GetNode(site.Name, site.Source))
-	if err != nil {
-		return err
-	}
-	defer sourceListener.Close()
-	targetListener, err := policy.Listen(network.ClassLink, addresses.TargetRelay, security.ProtocolGRPC,
-		certs.GetNode(site.Name, site.Target))
-	if err != nil {
-		return err
-	}
-	defer targetListener.Close()
-
-	dial := certs.NewSiteDialer(policy.Credentials, network.NewDialer(network.ClassLink), site)
-	source := cluster.New(cluster.Address{Format: site.Source.Version, Endpoints: site.Source.Endpoints}, dial)
-	target := cluster.New(cluster.Address{Format: site.Target.Version, Endpoints: site.Target.Endpoints}, dial)
-	var plannedNames []string
-	for _, planned := range site.Bridges {
-		plannedNames = append(plannedNames, planned.Name)
-		target.PlannedRelays += planned.SourceRelay + " "
-		source.PlannedRelays += planned.TargetRelay + " "
-	}
-	etcdClients := &etcdconn.Table{IsGateway: true}
-	source.NewStatusRequest = func() *replication.StatusRequest {
-		return &replication.StatusRequest{EtcdMembers: gateway.ListMembers(site, source.GetView())}
-	}
-	lag, gatewayQueue := metrics.NewMirrorLag(site.Name), admission.NewQueue()
+	process := &bridgeProcess{site: site, own: addresses, policy: policy, lag: metrics.NewMirrorLag(site.Name)}
+	planned := process.newClients(site)
+	process.clients.Store(&planned)
+	etcdClients, gatewayQueue := &etcdconn.Table{IsGateway: true}, admission.NewQueue()
 	exporter.SetSource(func() metrics.Snapshot {
+		current := process.clients.Load()
 		return metrics.Bridge{
-			Site: site, Source: source.GetView(), Target: target.GetView(), Lag: lag,
+			Site: site, Source: current.source.GetView(), Target: current.target.GetView(), Lag: process.lag,
 			Gateway: gatewayQueue.GetLoad(kv.GatewayGroup),
 		}
 	})
-	return runTogether(ctx,
+	return runTogether(ctx, planned.runPolls, process.followMembers,
 		func(ctx context.Context) error {
-			bridge.Run(ctx, bridge.Config{
-				Name: name, PlannedNames: plannedNames, Source: source, Target: target,
-				Logger:            newServerLogger().With("site", site.Name, "bridge", name),
-				ObserveForwardLag: lag.NewObserver(metrics.DirectionForward),
-				ObserveReverseLag: lag.NewObserver(metrics.DirectionReverse),
-			})
-			return nil
-		},
-		func(ctx context.Context) error { return bridge.WatchFeatureVersion(ctx, source, target) },
-		func(ctx context.Context) error {
-			return wireserver.Serve(ctx, site.Source.Version, sourceListener, wireserver.Backend{Relay: target})
-		},
-		func(ctx context.Context) error {
-			return wireserver.Serve(ctx, site.Target.Version, targetListener, wireserver.Backend{Relay: source})
-		},
-		func(ctx context.Context) error {
-			return serveGateway(ctx, site, addresses, policy, source, target, gatewayQueue, etcdClients,
+			return serveGateway(ctx, site, addresses, policy, planned.source, planned.target, gatewayQueue, etcdClients,
 				progressInterval)
 		},
 	)

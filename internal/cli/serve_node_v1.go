@@ -20,6 +20,7 @@ import (
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan/certs"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/store"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/wireserver"
@@ -57,6 +58,7 @@ func newV1Frontend(
 func (f *v1Frontend) extendBackend(backend *wireserver.Backend) []func(context.Context) error {
 	getNodeStatus, member := backend.Status, f.newMember()
 	backend.Service, f.etcdClients = f.service, backend.EtcdClients
+	backend.Endpoint = v1Endpoint{f.node.Node, f.service}
 	backend.RegisterGRPC = func(server grpc.ServiceRegistrar) { etcdapi.Register(server, f.service, member) }
 	backend.Status = func(request *replication.StatusRequest) *replication.Status {
 		for _, known := range request.EtcdMembers {
@@ -80,6 +82,21 @@ func (f *v1Frontend) extendBackend(backend *wireserver.Backend) []func(context.C
 	}}
 }
 
+// v1Endpoint is the node's replication.Endpoint, with the command that concerns its forwarding.
+type v1Endpoint struct {
+	*store.Node
+	service *forwarding.Service
+}
+
+// Execute implements replication.Endpoint.
+func (e v1Endpoint) Execute(ctx context.Context, command *replication.Command) (*replication.Status, error) {
+	if command.ForwardingTopology == nil {
+		return e.Node.Execute(ctx, command)
+	}
+	e.service.MergeTopology(command.ForwardingTopology)
+	return e.GetStatus(ctx, nil)
+}
+
 func (f *v1Frontend) getUnusableReason() string {
 	if f.service.GetPool() != nil {
 		return ""
@@ -98,7 +115,10 @@ func (f *v1Frontend) newMember() etcdapi.Member {
 		WriteSnapshot: f.service.WriteSnapshot,
 		IsRetired: func(siteURL string) bool {
 			_, address, _ := strings.Cut(siteURL, "://")
-			return f.service.IsObsoleteAddress(address)
+			voterURLs := f.listVoterURLs()
+			isRemoved := len(voterURLs) > 0 && !slices.Contains(voterURLs, siteURL) &&
+				!f.service.IsGatewayAddress(address)
+			return isRemoved || f.service.IsObsoleteAddress(address)
 		},
 		GetName: func(siteURL string) string {
 			value, _ := f.memberNameByURL.Load(siteURL)

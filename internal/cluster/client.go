@@ -45,8 +45,8 @@ type Client struct {
 	PollInterval time.Duration
 	// NewStatusRequest, if set before Run, returns the request of each poll.
 	NewStatusRequest func() *replication.StatusRequest
-	// OtherCluster, if set before Run, is the client whose idle time each poll reports as StatusRequest.PeerIdleTime.
-	OtherCluster *Client
+	// OtherCluster, if set, is the client whose idle time each poll reports as StatusRequest.PeerIdleTime.
+	OtherCluster atomic.Pointer[Client]
 	// PlannedRelays, if set before any call, is the Confirmation.PlannedRelays of a bridge that relays calls to this
 	// cluster.
 	PlannedRelays string
@@ -133,9 +133,9 @@ func (c *Client) pollNode(ctx context.Context, index int) {
 	if c.NewStatusRequest != nil {
 		request = c.NewStatusRequest()
 	}
-	if c.OtherCluster != nil {
+	if other := c.OtherCluster.Load(); other != nil {
 		request = cmp.Or(request, &replication.StatusRequest{})
-		request.PeerIdleTime = c.OtherCluster.getIdleTime()
+		request.PeerIdleTime = other.getIdleTime()
 	}
 	sentAt := time.Now()
 	status, err := c.nodes[index].GetStatus(ctx, request)

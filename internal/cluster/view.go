@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
@@ -69,6 +70,30 @@ func (v View) GetLatest() (*replication.Status, bool) {
 		}
 	}
 	return latest, latest != nil
+}
+
+// ListChangedVoters returns the published addresses of the voters if the cluster's members have changed and v has
+// others, or else nil. If v reaches a voter at another address than the published one, those may not work here.
+func (v View) ListChangedVoters() []string {
+	status, found := v.GetLatest()
+	if !found || !status.Membership.IsChanged {
+		return nil
+	}
+	voters := replication.ClusterTopology{
+		Nodes: status.Membership.SelectVoters(status.Control.Topology.ListNodes(status.Cluster), nil),
+	}
+	addresses := voters.ListAddresses()
+	hasAlias := slices.ContainsFunc(v.Nodes, func(node NodeView) bool {
+		return node.Status != nil && slices.ContainsFunc(voters.Nodes, func(voter replication.Server) bool {
+			return voter.Name == node.Status.Node && voter.Address != node.Address
+		})
+	})
+	isUnlisted := func(node NodeView) bool { return !slices.Contains(addresses, node.Address) }
+	if hasAlias || len(addresses) != len(status.Membership.ListNames(replication.NodeVoter)) ||
+		len(addresses) == len(v.Nodes) && !slices.ContainsFunc(v.Nodes, isUnlisted) {
+		return nil
+	}
+	return addresses
 }
 
 // GetQuorumSize returns the number of nodes that make a majority.

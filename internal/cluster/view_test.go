@@ -33,3 +33,19 @@ func TestLatestStatusIsTheLeadersOrTheMostAdvancedFollowers(t *testing.T) {
 		}
 	}
 }
+
+func TestViewListsChangedVotersUnlessItUsesAliases(t *testing.T) {
+	leader := &replication.Status{Cluster: "old", Node: "n1", IsLeader: true}
+	leader.Membership = replication.Membership{IsChanged: true, Members: []replication.RaftMember{
+		{Name: "n1"}, {Name: "n2", Role: replication.NodeRemoved}, {Name: "n3"},
+	}}
+	leader.Control.Topology.Clusters = []replication.ClusterTopology{
+		{Name: "old", Nodes: []replication.Server{{Name: "n1", Address: "a1"}, {Name: "n3", Address: "a3"}}},
+	}
+	for addresses, expectedCount := range map[[2]string]int{{"a1", "a2"}: 2, {"a1", "a3"}: 0, {"alias", "a2"}: 0} {
+		view := View{Nodes: []NodeView{{Address: addresses[0], Status: leader}, {Address: addresses[1]}}}
+		if actual := view.ListChangedVoters(); len(actual) != expectedCount {
+			t.Errorf("a view of %q lists the voters %q, expected %d", addresses, actual, expectedCount)
+		}
+	}
+}

@@ -103,8 +103,12 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			return slices.ContainsFunc(tracker.getTopology().Gateways, func(g kv.Server) bool { return g.IsDedicated })
 		},
 		ListAddedURLs: func() []string {
-			return append(security.ListURLs(listener, tracker.getTopology().ListGatewayAddresses()...),
-				listVoterURLs()...)
+			// A topology without this gateway may be older than its plan.
+			addresses := tracker.getTopology().ListGatewayAddresses()
+			if slices.Contains(addresses, config.Own.Address) {
+				return append(security.ListURLs(listener, addresses...), listVoterURLs()...)
+			}
+			return listVoterURLs()
 		},
 		IsRetired: func(siteURL string) bool {
 			if !slices.Contains(sourceURLs, siteURL) {

@@ -66,14 +66,8 @@ func TestGatewayInheritsARetiredAddress(t *testing.T) {
 	})
 }
 
-func TestRetiredNodeWithoutQuorumFollowsNewGateways(t *testing.T) {
-	t.Parallel()
-	s := startSite(t)
-	s.runSteps("seed", "move all", "promote", "retire")
-	nodes := s.testbed.Select(0, testbed.RoleSource)
-	nodes[1:].Terminate()
-	stream := s.openRawWatch(s.Source.Endpoints[0])
-
+// publishNewGateway starts a gateway, and runs a plan that has no other.
+func (s *site) publishNewGateway(t *testing.T) string {
 	address, err := s.testbed.AddDebugAddress("new gateway")
 	testsupport.RequireNoError(t, err)
 	next, planPath := *s.testbed.Plan, filepath.Join(t.TempDir(), "plan.yaml")
@@ -87,6 +81,28 @@ func TestRetiredNodeWithoutQuorumFollowsNewGateways(t *testing.T) {
 	operator.ReplacePlan = true
 	_, err = operator.RunStep(s.ctx, s.Name, core.Step{Action: core.ActionResume}, nil)
 	testsupport.RequireNoError(t, err)
+	return address
+}
+
+func TestRetiredNodeLearnsOfNewGatewaysAfterTheOldOnesHaveStopped(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.runSteps("seed", "move all", "promote", "retire")
+	s.testbed.Select(0, testbed.RoleSource)[1:].Terminate()
+	s.testbed.Select(0, testbed.RoleBridge).Terminate()
+	s.publishNewGateway(t)
+	s.requireServed(s.Source.Endpoints[0])
+}
+
+func TestRetiredNodeWithoutQuorumFollowsNewGateways(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	s.runSteps("seed", "move all", "promote", "retire")
+	nodes := s.testbed.Select(0, testbed.RoleSource)
+	nodes[1:].Terminate()
+	stream := s.openRawWatch(s.Source.Endpoints[0])
+
+	address := s.publishNewGateway(t)
 	s.waitUntil(func() error {
 		stored, err := os.ReadFile(filepath.Join(nodes[0].DataDirectory, "topology.json"))
 		if !strings.Contains(string(stored), address) {

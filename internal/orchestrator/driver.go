@@ -145,6 +145,8 @@ func (d *siteDriver) sendCommand(ctx context.Context, command core.Command, vers
 		result.Findings, result.Err = d.observer.Inspect(ctx)
 	case command.Scan != nil:
 		result.Scan, result.Err = client.GetController(command.NodeIndex).Scan(ctx, command.Scan)
+	case command.Execute.ForwardingTopology != nil:
+		result.Status, result.Err = client.GetController(command.NodeIndex).Execute(ctx, command.Execute)
 	default:
 		result.Status, result.Err = client.Execute(ctx, command.Execute)
 	}

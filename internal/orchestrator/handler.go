@@ -154,6 +154,7 @@ func (s *server) readSubmission(
 		writeError(writer, http.StatusBadRequest, "invalid submission: %v", err)
 		return origin, submission, false
 	}
+	submission.RestoredSites = s.listRestoredSites(request.Context(), submission)
 	return origin, submission, true
 }
 

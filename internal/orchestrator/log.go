@@ -18,9 +18,9 @@ import (
 const (
 	// logFormatVersion is the first byte of a log entry or a checkpoint. JSON follows it.
 	logFormatVersion = 3
-	// deferredPlanFormatVersion is that of an entry with DefersPlan, and of the checkpoints after it. It stops a
-	// replica of v0.3.0, so the first one is proposed only while every replica is connected and newer.
-	deferredPlanFormatVersion = 4
+	// newestLogFormatVersion is that of an entry with DefersPlan or RestoredSites, and of the checkpoints after it. It
+	// stops a replica of v0.3.0, so the first one is proposed only while every replica is connected and newer.
+	newestLogFormatVersion = 4
 	// earlierLogFormatVersion is only read. A leader's claim has logFormatVersion, so it upgrades the log before any
 	// decision.
 	earlierLogFormatVersion = 2
@@ -35,8 +35,8 @@ type logEntry struct {
 }
 
 func (e logEntry) getFormat() byte {
-	if e.DefersPlan {
-		return deferredPlanFormatVersion
+	if e.DefersPlan || e.Submission != nil && len(e.Submission.RestoredSites) > 0 {
+		return newestLogFormatVersion
 	}
 	return logFormatVersion
 }
@@ -52,9 +52,14 @@ type snapshot struct {
 	siteReplaced map[string]chan struct{}
 }
 
-// defersPlan returns core.Entry.DefersPlan for submission. supported is the lowest feature version of the replicas.
+// allowsNewestFormat takes the lowest feature version of the replicas, or 0 while one is not connected.
+func (s *snapshot) allowsNewestFormat(supported version.Number) bool {
+	return s.format >= newestLogFormatVersion || supported >= version.Version5
+}
+
+// defersPlan returns core.Entry.DefersPlan. A log stays in the earlier format until a submission needs the newest.
 func (s *snapshot) defersPlan(submission core.Submission, supported version.Number) bool {
-	return s.format >= deferredPlanFormatVersion || supported >= version.Version5 && s.NeedsDeferredPlan(submission)
+	return s.allowsNewestFormat(supported) && (s.format >= newestLogFormatVersion || s.NeedsDeferredPlan(submission))
 }
 
 // decisionLog applies committed entries to a core.State. It implements consensus.StateMachine.
@@ -110,10 +115,10 @@ func encodeRestart(restart consensus.Restart) []byte {
 }
 
 func decodeRecord(data []byte, value any) error {
-	if len(data) == 0 || data[0] < releasedLogFormatVersion || data[0] > deferredPlanFormatVersion {
+	if len(data) == 0 || data[0] < releasedLogFormatVersion || data[0] > newestLogFormatVersion {
 		return fmt.Errorf(
 			"not an orchestrator record of format %d or earlier; is this the data directory of a node, or of a "+
-				"newer release?", deferredPlanFormatVersion)
+				"newer release?", newestLogFormatVersion)
 	}
 	return json.Unmarshal(data[1:], value)
 }

@@ -168,6 +168,6 @@ func TestFormat4WaitsForEveryReplicaAndAStepThatNeedsIt(t *testing.T) {
 	submitStep("beside an older replica", core.ActionRun, version.Version4, logFormatVersion)
 	submitStep("under the running plan", core.ActionCancel, version.Version5, logFormatVersion)
 	log = newDecisionLog(log.logger)
-	submitStep("on an idle site", core.ActionRun, version.Version5, deferredPlanFormatVersion)
-	submitStep("while a replica is down", core.ActionCancel, 0, deferredPlanFormatVersion)
+	submitStep("on an idle site", core.ActionRun, version.Version5, newestLogFormatVersion)
+	submitStep("while a replica is down", core.ActionCancel, 0, newestLogFormatVersion)
 }

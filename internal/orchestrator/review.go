@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// clusterTimeout bounds each of a submission's two waits for the clusters, which both fit within requestTimeout.
+	// clusterTimeout bounds each of a submission's waits for the clusters, which all fit within requestTimeout.
 	clusterTimeout     = 400 * time.Millisecond
 	pauseCheckInterval = 10 * time.Millisecond
 )
@@ -22,6 +22,15 @@ func (s *server) reviewSubmission(ctx context.Context, submission core.Submissio
 	state := s.log.getSnapshot().State
 	observations := s.observeSites(ctx, state.ListSitesToReview(submission))
 	return state.ReviewSubmission(time.Now(), submission, observations)
+}
+
+// listRestoredSites returns core.Submission.RestoredSites.
+func (s *server) listRestoredSites(ctx context.Context, submission core.Submission) []string {
+	current := s.log.getSnapshot()
+	if !current.allowsNewestFormat(s.node.GetSupportedVersion()) {
+		return nil
+	}
+	return current.ListRestoredSites(submission, s.observeSites(ctx, current.ListRelocatedSites(submission)))
 }
 
 // observeSites returns an observation of each of sites by name.

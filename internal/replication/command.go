@@ -30,6 +30,9 @@ type Command struct {
 	Compare *CompareCommand `field:"11"`
 	// Topology replaces Control.Topology if its version is higher. It has no effect below feature version 4.
 	Topology *Topology `field:"40"`
+	// ForwardingTopology goes to one retired v1 node of feature version 5, which needs no quorum to take it. It is not
+	// logged.
+	ForwardingTopology *Topology `field:"41"`
 	// Registration has no effect below feature version 5.
 	Registration *Registration `field:"21"`
 	// Declaration goes to each node that has Status.MissingMembers. It is not logged.

@@ -222,6 +222,10 @@ func (s *testSite) startBridge() {
 	sourceListener, targetListener := s.source.relay.listen(s.t), s.target.relay.listen(s.t)
 	s.stopBridge = startTasks(s.t,
 		func(ctx context.Context) error {
+			var pollers sync.WaitGroup
+			defer pollers.Wait()
+			pollers.Go(func() { source.Run(ctx) })
+			pollers.Go(func() { target.Run(ctx) })
 			bridge.Run(ctx, bridge.Config{
 				Name: "bridge", Source: source, Target: target,
 				Logger: slog.New(slog.NewTextHandler(s.t.Output(), nil)),

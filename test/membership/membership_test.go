@@ -36,6 +36,14 @@ func (s *site) findOther(excluded ...string) string {
 	})[0]
 }
 
+func (s *site) startTarget() {
+	planned := s.plan.Sites[0]
+	s.startServer("t1", s.addIdentity(certs.GetNode(planned.Name, planned.Target).String(), "node", "--cluster",
+		"new", "--version", "v2",
+		"--listen", planned.Target.Endpoints[0], "--peers", "t1="+s.takeAddress(), "--data-dir",
+		filepath.Join(s.directory, "t1"))...)
+}
+
 func runOnBothVersions(t *testing.T, test func(s *site)) {
 	t.Parallel()
 	for _, format := range []codec.Format{codec.V1, codec.V2} {
@@ -83,11 +91,7 @@ func TestClusterGrowsAndThenMigrates(t *testing.T) {
 		s.restartNode("n2")
 		s.waitForVoters()
 
-		planned := s.plan.Sites[0]
-		s.startServer("t1", s.addIdentity(certs.GetNode(planned.Name, planned.Target).String(), "node", "--cluster",
-			"new", "--version", "v2",
-			"--listen", planned.Target.Endpoints[0], "--peers", "t1="+s.takeAddress(), "--data-dir",
-			filepath.Join(s.directory, "t1"))...)
+		s.startTarget()
 		s.startServer("bridge", "bridge", "--plan", s.getPlanPath())
 		s.repeatCommand("preflight")
 		testsupport.RequireNoError(t, os.WriteFile(s.getPlanPath(), earlierPlan, 0o600))
@@ -106,6 +110,7 @@ func TestClusterGrowsAndThenMigrates(t *testing.T) {
 func TestEveryNodeIsReplaced(t *testing.T) {
 	runOnBothVersions(t, func(s *site) {
 		applications, leader := s.startLoad(), s.waitForVoters()
+		s.startServer("bridge", "bridge", "--plan", s.getPlanPath())
 		var direct *application
 		if source := s.plan.Sites[0].Source; source.Version == codec.V1 {
 			direct = s.startStockApplication("stock on nodes", source.Endpoints...)
@@ -119,6 +124,7 @@ func TestEveryNodeIsReplaced(t *testing.T) {
 			s.requireProgress(direct)
 			direct.stop()
 			s.requireMemberList(s.plan.Sites[0].Gateways[0].Address)
+			s.requireMemberList(s.nodes[s.findOther("n4")].address)
 		}
 		s.waitForVoters()
 		// The command's topology lists no gateway, which must not send its clients to the nodes.
@@ -158,6 +164,10 @@ func TestEveryNodeIsReplaced(t *testing.T) {
 		s.requireProgress(applications...)
 		s.repeatCommand("backup", filepath.Join(s.directory, "backup.db"))
 		s.repeatCommand("status")
+
+		// The bridge's plan has none of these nodes.
+		s.startTarget()
+		s.repeatCommand("seed")
 	})
 }
 

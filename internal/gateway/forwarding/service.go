@@ -208,9 +208,19 @@ func (s *Service) IsServing() bool {
 	return s.config.Node.IsServing()
 }
 
+// MergeTopology adopts topology if it is of the node's keyspace, and newer than the node's.
+func (s *Service) MergeTopology(topology *replication.Topology) {
+	s.record.mergeTopology(topology.Keyspace, topology)
+}
+
+// IsGatewayAddress reports whether the node knows a gateway at address.
+func (s *Service) IsGatewayAddress(address string) bool {
+	return slices.Contains(s.record.listGatewayAddresses(), address)
+}
+
 // IsObsoleteAddress reports whether the node is retired, and address is no gateway's.
 func (s *Service) IsObsoleteAddress(address string) bool {
-	return s.current.Load().isRetired && !slices.Contains(s.record.listGatewayAddresses(), address)
+	return s.current.Load().isRetired && !s.IsGatewayAddress(address)
 }
 
 // FillStatus sets the fields of status that describe forwarding.

@@ -20,7 +20,7 @@ var errSourceDropped = errors.New("the running plan has dropped the source, so t
 
 // RestoreSources returns submission with the stored source in each selected site that has none.
 func (s State) RestoreSources(submission Submission) (Submission, error) {
-	submission.Plan, submission.SitesWithoutSource = new(*submission.Plan), nil
+	submission.Plan, submission.SitesWithoutSource, submission.RestoredSites = new(*submission.Plan), nil, nil
 	submission.Plan.Sites = slices.Clone(submission.Plan.Sites)
 	for index, planned := range submission.Plan.Sites {
 		restored, hasSource := s.Sites[planned.Name].restoreSource(planned)

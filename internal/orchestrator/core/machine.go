@@ -28,7 +28,7 @@ type Command struct {
 	// Execute goes to any node of the cluster. A route update is not logged by itself, so the
 	// driver first confirms with a quorum that the site's Version is still that of the Input.
 	Execute *replication.Command
-	// Scan goes to the node at NodeIndex.
+	// Scan, and an Execute with a ForwardingTopology, go to the node at NodeIndex.
 	Scan      *replication.ScanRequest
 	NodeIndex int
 	// Inspect asks for Result.Findings about both clusters.
@@ -90,6 +90,8 @@ type Machine struct {
 	fenceSenders, stepSenders [2]sender
 	// topologySenders is indexed by Role.
 	topologySenders [2]sender
+	// forwardingTopologyAt is when the retired nodes last got the topology directly.
+	forwardingTopologyAt time.Time
 	// sharedStallAt is when the disks of both clusters were last seen stalled.
 	sharedStallAt time.Time
 	// transientStallAt is when the gateways last reported a stall that needs no recovery.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -40,6 +41,18 @@ func (f *observedSite) findSoleRestoredCopy() *observedCluster {
 		}
 	}
 	return nil
+}
+
+// describeUnconfirmedRestore returns a suffix for the report of blocked writes, or "". Only the source can show that
+// the target's keyspace has replaced the site's.
+func (f *observedSite) describeUnconfirmedRestore() string {
+	if !f.target.isRestored() || !f.isTargetForeign() || !f.target.isHealthy() || f.source.isHealthy() ||
+		!f.site.HasSource() {
+		return ""
+	}
+	return fmt.Sprintf("; cluster %s was restored, and accepts writes to keyspace %d; if that is the site's, "+
+		"start cluster %s empty, or use a plan with cluster %[1]s as its source", f.target.Name,
+		f.target.getLink().Keyspace, f.source.Name)
 }
 
 // isMigratingSinceRestore reports whether a restored source has been linked to the target since the decided epoch.
@@ -80,4 +93,31 @@ func DescribeRestore(restore replication.RestoreRecord) string {
 	}
 	startedAt := time.UnixMicro(restore.UnixMicroseconds).UTC().Format(time.RFC3339)
 	return fmt.Sprintf("was %s at %s from a backup of revision %d", verb, startedAt, restore.BackupRevision)
+}
+
+// ListRelocatedSites returns the migrating sites to whose primary submission would give only new addresses. Such a plan
+// is refused, unless ListRestoredSites finds that a restore has ended the migration.
+func (s State) ListRelocatedSites(submission Submission) (sites []plan.Site) {
+	for _, name := range submission.Sites {
+		stored := s.Sites[name]
+		planned, _ := submission.Plan.GetSite(name) // Validate found it.
+		if submission.ReplacePlan && !stored.isIdle() && stored.namesOtherClusters(planned) &&
+			planned.Source.Name == stored.Site.Source.Name && planned.Target.Name == stored.Site.Target.Name {
+			sites = append(sites, planned)
+		}
+	}
+	return sites
+}
+
+// ListRestoredSites returns Submission.RestoredSites. observations holds the sites of ListRelocatedSites by name.
+func (s State) ListRestoredSites(submission Submission, observations map[string]Observation) (names []string) {
+	for _, planned := range s.ListRelocatedSites(submission) {
+		stored := s.Sites[planned.Name]
+		f := newObservedSite(planned, stored.Settings, stored.Record, observations[planned.Name])
+		if restored := f.findUnreconciledRestore(); restored != nil && restored.isHealthy() &&
+			stored.Record.Transition.To.Epoch > 0 {
+			names = append(names, planned.Name)
+		}
+	}
+	return names
 }

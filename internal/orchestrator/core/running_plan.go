@@ -69,6 +69,11 @@ func (s SiteState) namesOtherClusters(planned plan.Site) bool {
 		s.countPrimaryEndpoints(s.getPrimaryCluster(planned)) == 0
 }
 
+// beginsOtherMigration is namesOtherClusters, except for a plan with the new addresses of a restored cluster.
+func (s SiteState) beginsOtherMigration(submission Submission, planned plan.Site) bool {
+	return s.namesOtherClusters(planned) && !slices.Contains(submission.RestoredSites, planned.Name)
+}
+
 func (s SiteState) describeMigrationConflict() string {
 	return fmt.Sprintf(
 		"site %s is migrating from %s to %s with its primary at %v, and this plan names other clusters; "+
@@ -81,7 +86,7 @@ func (s SiteState) checkPlan(submission Submission, planned plan.Site) (takesPla
 	lacksPrimary := s.Record.Transition.To.Epoch > 0 &&
 		s.countPrimaryEndpoints(planned.Source)+s.countPrimaryEndpoints(planned.Target) == 0
 	switch primary := s.getPrimaryCluster(s.Site); {
-	case !s.isIdle() && s.namesOtherClusters(planned):
+	case !s.isIdle() && s.beginsOtherMigration(submission, planned):
 		conflict = s.describeMigrationConflict()
 	case lacksPrimary && !submission.ReplacePlan:
 		conflict = fmt.Sprintf("the primary of site %s is cluster %s at %v, which this plan lacks; nothing changed; "+
@@ -98,7 +103,7 @@ func (s SiteState) checkPlan(submission Submission, planned plan.Site) (takesPla
 
 // storePlan follows checkPlan. A site with other clusters is a new migration, whose state is reconciled afresh.
 func (s *SiteState) storePlan(submission Submission, planned plan.Site) {
-	if s.namesOtherClusters(planned) {
+	if s.beginsOtherMigration(submission, planned) {
 		s.Record = s.Record.newSuccessor()
 	}
 	if !planned.Source.Equal(s.Site.Source) || !planned.Target.Equal(s.Site.Target) {

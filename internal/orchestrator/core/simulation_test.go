@@ -287,6 +287,7 @@ func (s *simulation) newSubmission(text string) Submission {
 func (s *simulation) submitStep(text string) OperationID {
 	s.t.Helper()
 	submission, observations := s.newSubmission(text), map[string]Observation{}
+	submission.RestoredSites = s.state.ListRestoredSites(submission, map[string]Observation{s.Name: s.views})
 	for _, planned := range s.state.ListSitesToReview(submission) {
 		observations[planned.Name] = s.sites[slices.Index(submission.Sites, planned.Name)].views
 	}

@@ -230,6 +230,13 @@ func newObservedStatus(
 		}
 	}
 	settings = settings.ApplyDefaults()
+	if record.Keyspace == 0 {
+		// Beside an empty source, a restored target is the site's only copy, also if no orchestrator knows the site.
+		if sole := newObservedSite(site, settings, record, observation); sole.target.isRestored() &&
+			sole.source.isHealthy() && sole.source.getPhase() == replication.PhaseEmpty {
+			record.Keyspace = sole.target.getLink().Keyspace
+		}
+	}
 	undecided := record
 	undecided.Transition = replication.Transition{}
 	f.observedSite, f.applied = newObservedSite(site, settings, record, observation),
@@ -373,7 +380,7 @@ func (c *observedCluster) describeCluster() ClusterStatus {
 
 func (f *observedSite) describeWriteBlock() string {
 	if failed := f.checkPrimary(); failed != nil {
-		return failed.reason
+		return failed.reason + f.describeUnconfirmedRestore()
 	}
 	if age := f.primary.getLogWriteAge(); age > StallTimeout {
 		return fmt.Sprintf("the disks of cluster %s have completed no log write on a quorum for %s", f.primary.Name,

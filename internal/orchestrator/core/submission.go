@@ -29,6 +29,8 @@ type Submission struct {
 	ReplacePlan bool `json:"replace_plan,omitempty"`
 	// SitesWithoutSource names the sites of Plan whose source RestoreSources has added. Only the leader sets it.
 	SitesWithoutSource []string `json:"sites_without_source,omitempty"`
+	// RestoredSites is the result of ListRestoredSites. Only the leader sets it, and it needs log format 4.
+	RestoredSites []string `json:"restored_sites,omitempty"`
 }
 
 // maxArgumentBytes bounds a step's argument, which the history, the audit log and every status repeat. It holds 2,000

@@ -31,6 +31,28 @@ func (t *tick) sendTopology() {
 				replication.Command{Topology: &planned})
 		}
 	}
+	if isStored && t.isRetired() && !t.source.isHealthy() {
+		t.sendForwardingTopology(&t.target.latest.Control.Topology)
+	}
+}
+
+// sendForwardingTopology gives stored to each retired node that can learn it neither from its log nor from a gateway.
+func (t *tick) sendForwardingTopology(stored *replication.Topology) {
+	if t.now.Sub(t.forwardingTopologyAt) < resendInterval {
+		return
+	}
+	for index, view := range t.source.views {
+		if !t.source.isRecent(view) || view.Status.BuildVersion < version.Version5 {
+			continue
+		}
+		if forwarding := view.Status.Forwarding; forwarding != nil && !forwarding.IsReady &&
+			forwarding.TopologyVersion > 0 && forwarding.TopologyVersion < stored.Version {
+			t.forwardingTopologyAt = t.now
+			t.sendCommand(Command{
+				Cluster: RoleSource, NodeIndex: index, Execute: &replication.Command{ForwardingTopology: stored},
+			})
+		}
+	}
 }
 
 // getPlannedTopology returns the plan's topology with the highest version that a cluster has.
