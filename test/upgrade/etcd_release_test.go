@@ -141,7 +141,7 @@ func TestRetireAfterAnUpgradeFromEtcdRevivesNoLease(t *testing.T) {
 	s.runStep(t, "retire", "--yes")
 	response, err := connectEtcd(t, etcdTargetPort).TimeToLive(ctx, lease.ID)
 	testsupport.RequireNoError(t, err)
-	requireEqual(t, "the TTL of the revoked lease", -1, response.TTL)
+	requireEqual(t, "the TTL of the revoked lease", int64(-1), response.TTL)
 }
 
 func TestReleasedMigrationFromEtcdFinishes(t *testing.T) { startEtcdSite(t, getOwnBinary(t)).finish(t) }
