@@ -21,6 +21,7 @@ const (
 	maxFragmentBytes = 2<<20 - 4<<10
 	// maxNodeResponseBytes fits the default receive limit of the npm package, which cannot reassemble fragments.
 	maxNodeResponseBytes = 4<<20 - 4<<10
+	maxEventStructCount  = 4096
 	// noResumePoint is the header revision of a response that ends inside a revision. A watch that resumes after it
 	// ends as compacted.
 	noResumePoint = -2
@@ -276,11 +277,7 @@ func (t *watchTable) handleUpdate(update *kv.Update) error {
 func (t *watchTable) addEvents(w *watch, events []kv.Event) {
 	w.resumeAfter, w.sentEvents = events[len(events)-1].KV.ModRevision, true
 	t.head, w.knownResumeAfter = max(t.head, w.resumeAfter), w.resumeAfter
-	remaining := convertSlice(events, EncodeEvent)
-	for index := 0; index < len(events) && events[index].KV.ModRevision == w.compactionAtCreate; index++ {
-		remaining[index].PrevKv = nil
-	}
-	for len(remaining) > 0 {
+	for remaining := events; len(remaining) > 0; {
 		// The header is not at head, because the npm client etcd3 resumes after it and more events may be pending.
 		count, revision := len(remaining), w.resumeAfter
 		switch {
@@ -289,32 +286,54 @@ func (t *watchTable) addEvents(w *watch, events []kv.Event) {
 		case t.library == replication.LibraryNode && w.progressNotify:
 			count, revision = splitNodeResponse(remaining)
 		}
-		t.responses = append(t.responses, &pb.WatchResponse{
-			Header: t.newHeader(revision), WatchId: w.etcdID, Events: remaining[:count], Fragment: w.fragment &&
-				count < len(remaining),
-		})
-		remaining = remaining[count:]
+		response := &pb.WatchResponse{
+			Header: t.newHeader(revision), WatchId: w.etcdID, Fragment: w.fragment && count < len(remaining),
+		}
+		w.setEvents(response, remaining[:count])
+		t.responses, remaining = append(t.responses, response), remaining[count:]
 	}
+}
+
+// setEvents stores over maxEventStructCount events in their encoded form, as unknown fields. Their structs would take
+// more memory than the events are charged.
+func (w *watch) setEvents(response *pb.WatchResponse, events []kv.Event) {
+	convertEvent := func(event kv.Event) *mvccpb.Event {
+		if event.KV.ModRevision == w.compactionAtCreate {
+			event.Previous = nil
+		}
+		return EncodeEvent(event)
+	}
+	if len(events) <= maxEventStructCount {
+		response.Events = convertSlice(events, convertEvent)
+		return
+	}
+	var parts [][]byte
+	for chunk := range slices.Chunk(events, maxEventStructCount) {
+		// Marshal fails only for a string, which no event has.
+		part, _ := proto.Marshal(&pb.WatchResponse{Events: convertSlice(chunk, convertEvent)})
+		parts = append(parts, part)
+	}
+	response.ProtoReflect().SetUnknown(slices.Concat(parts...))
 }
 
 // splitNodeResponse returns how many of events the next response to the npm package holds, and its header revision.
 // It splits a revision only if that alone exceeds maxNodeResponseBytes.
-func splitNodeResponse(events []*mvccpb.Event) (count int, revision kv.Revision) {
+func splitNodeResponse(events []kv.Event) (count int, revision kv.Revision) {
 	maxCount := countFragmentEvents(events, maxNodeResponseBytes)
 	for count = maxCount; count > 0; count-- {
-		if last := events[count-1].Kv.ModRevision; count == len(events) || last != events[count].Kv.ModRevision {
-			return count, kv.Revision(last)
+		if last := events[count-1].KV.ModRevision; count == len(events) || last != events[count].KV.ModRevision {
+			return count, last
 		}
 	}
 	return maxCount, noResumePoint
 }
 
 // countFragmentEvents returns how many of events fit in maxBytes, and at least 1.
-func countFragmentEvents(events []*mvccpb.Event, maxBytes int) int {
+func countFragmentEvents(events []kv.Event, maxBytes int) int {
 	const maxTagAndLengthBytes = 5
 	size := 0
 	for i, event := range events {
-		size += proto.Size(event) + maxTagAndLengthBytes
+		size += proto.Size(EncodeEvent(event)) + maxTagAndLengthBytes
 		if size > maxBytes && i > 0 {
 			return i
 		}
