@@ -21,6 +21,9 @@ const (
 	// streamOverheadBytes is less than a stream takes. Some clients open one for each watch, and a
 	// gateway's share of the planned watches must leave those clients their allowance for calls.
 	streamOverheadBytes = 4<<10 - h2server.StreamStateBytes
+	// defaultMaxStreamCount bounds the rest. A watch stream takes about 10 KiB in all, so these take 2 GiB.
+	defaultMaxStreamCount = 200_000
+	reservedStreamCount   = 4
 )
 
 // errNoRoomForStream has the code after which clientv3 reopens a watch stream instead of ending its watches.
@@ -43,8 +46,9 @@ type call struct {
 	// ctx is the handler's. cancel ends it, and is nil unless the call has its own HTTP/2 stream and has begun.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// charge is that of a unary call.
+	// charge and lane are those of a unary call.
 	charge budget.Call
+	lane   *lane
 }
 
 func (c *call) Context() context.Context     { return c.ctx }
@@ -94,9 +98,8 @@ func ReleaseSlot(ctx context.Context) (reacquire func()) {
 	if c == nil {
 		return func() {}
 	}
-	scheduler, own := c.connection.server.scheduler, c.connection.selectLane(c.method)
-	scheduler.releaseSlot(own)
-	return func() { scheduler.forceSlot(own) }
+	c.lane.scheduler.releaseSlot(c.lane)
+	return func() { c.lane.scheduler.forceSlot(c.lane) }
 }
 
 func (c *call) convertError(ctx context.Context, err error) error {
@@ -128,7 +131,16 @@ func (c *call) runUnary(t transport) (*encodedMessage, error) {
 }
 
 func (c *call) runStream(t transport) error {
-	account := c.connection.account
+	connection, account := c.connection, c.connection.account
+	if !c.method.isRenewal {
+		ownCount, totalCount := connection.streamCount.Add(1), connection.server.streamCount.Add(1)
+		defer connection.streamCount.Add(-1)
+		defer connection.server.streamCount.Add(-1)
+		if limit := connection.server.MaxStreamCount; totalCount > limit && ownCount > reservedStreamCount {
+			return status.Errorf(codes.Unavailable,
+				"cutover: the server has reached its limit of %d streams; put several watches on each", limit)
+		}
+	}
 	if c.method.isRenewal {
 		account.Charge(budget.Requests, streamOverheadBytes)
 	} else if !account.TryReserve(budget.Requests, streamOverheadBytes) {

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -35,10 +36,12 @@ type Connection struct {
 	account      *budget.Account
 	interceptors Interceptors
 	// base is the parent of each call's context. It is never cancelled, so calls share no lock through it.
-	base               context.Context
-	inFlight           *semaphore.Weighted
-	readLane, mainLane lane
-	handlers           sync.WaitGroup
+	base     context.Context
+	inFlight *semaphore.Weighted
+	// lanes holds those of reads and of other calls, for Server.scheduler and then for Server.uploadScheduler.
+	lanes       [4]lane
+	streamCount atomic.Int64
+	handlers    sync.WaitGroup
 	// closing ends at CloseGracefully.
 	closing      context.Context
 	beginClosing context.CancelFunc
@@ -51,6 +54,10 @@ func (s *Server) NewConnection(ctx context.Context, conn net.Conn, account *budg
 	c := &Connection{
 		server: s, conn: conn, account: account, interceptors: interceptors,
 		inFlight: semaphore.NewWeighted(maxInFlightBytes),
+	}
+	c.lanes = [...]lane{
+		{scheduler: s.scheduler}, {scheduler: s.scheduler}, {scheduler: s.uploadScheduler},
+		{scheduler: s.uploadScheduler},
 	}
 	ctx = context.WithValue(context.WithoutCancel(ctx), connectionKey{}, c)
 	c.base = peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr()})
@@ -90,16 +97,21 @@ func (c *Connection) CloseGracefully() { c.beginClosing() }
 func (c *Connection) onClosing(announce func()) (stop func() bool) {
 	return context.AfterFunc(c.closing, func() {
 		announce()
-		c.server.scheduler.closeLane(&c.readLane)
-		c.server.scheduler.closeLane(&c.mainLane)
+		for index := range c.lanes {
+			c.lanes[index].scheduler.closeLane(&c.lanes[index])
+		}
 	})
 }
 
-func (c *Connection) selectLane(m *method) *lane {
-	if m.isRead {
-		return &c.readLane
+func (c *Connection) selectLane(m *method, isUpload bool) *lane {
+	lanes := c.lanes[:2]
+	if isUpload {
+		lanes = c.lanes[2:]
 	}
-	return &c.mainLane
+	if m.isRead {
+		return &lanes[0]
+	}
+	return &lanes[1]
 }
 
 // replayingConnection returns replayed before the rest of its input.

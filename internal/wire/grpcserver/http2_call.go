@@ -79,13 +79,17 @@ func (c *http2Call) HandleInput(data []byte, isEnd bool) {
 }
 
 func (c *http2Call) submit(firstData []byte) {
-	size := int64(maxUnreadBytes)
+	size, isUpload := int64(maxUnreadBytes), true
 	if len(firstData) >= prefixBytes {
-		size = min(size, int64(binary.BigEndian.Uint32(firstData[1:])))
+		messageBytes := int64(binary.BigEndian.Uint32(firstData[1:]))
+		size, isUpload = min(size, messageBytes), int64(len(firstData)) < prefixBytes+messageBytes
 	}
-	c.ticket = ticket{task: c, lane: c.connection.selectLane(c.method), size: h2server.StreamStateBytes + size}
+	c.mutex.Lock()
+	c.lane = c.connection.selectLane(c.method, isUpload)
+	c.mutex.Unlock()
+	c.ticket = ticket{task: c, lane: c.lane, size: h2server.StreamStateBytes + size}
 	c.connection.handlers.Add(1)
-	switch c.connection.server.scheduler.submit(&c.ticket) {
+	switch c.lane.scheduler.submit(&c.ticket) {
 	case resultAccepted:
 	case resultClosing:
 		c.abandon()
@@ -106,11 +110,11 @@ func (c *http2Call) abandon() {
 func (c *http2Call) HandleClose() {
 	c.mutex.Lock()
 	c.isClosed = true
-	cancel := c.cancel
+	cancel, own := c.cancel, c.lane
 	c.mutex.Unlock()
 	if cancel != nil {
 		cancel()
-	} else if c.connection.server.scheduler.withdraw(&c.ticket) {
+	} else if own != nil && own.scheduler.withdraw(&c.ticket) {
 		c.connection.handlers.Done()
 	}
 }
@@ -148,7 +152,7 @@ func (c *http2Call) serveStream() {
 // RunTask serves a unary call.
 func (c *http2Call) RunTask() {
 	defer c.connection.handlers.Done()
-	defer c.connection.server.scheduler.releaseSlot(c.ticket.lane)
+	defer c.lane.scheduler.releaseSlot(c.lane)
 	ctx, cancel, err := c.begin()
 	defer cancel()
 	if err == nil && c.isTooLate(ctx) {

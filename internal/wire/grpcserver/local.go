@@ -72,9 +72,10 @@ func (LocalClient) Invoke(ctx context.Context, name string, request, reply any, 
 	}
 	c.requests, c.replies = make(chan []byte, 1), make(chan *encodedMessage, 1)
 	c.requests <- data
-	scheduler := c.connection.server.scheduler
+	c.lane = c.connection.selectLane(c.method, false)
+	scheduler := c.lane.scheduler
 	size := h2server.StreamStateBytes + int64(len(data))
-	position := &ticket{task: c, lane: c.connection.selectLane(c.method), size: size}
+	position := &ticket{task: c, lane: c.lane, size: size}
 	switch scheduler.submit(position) {
 	case resultAccepted:
 	case resultClosing:
@@ -98,7 +99,7 @@ func (LocalClient) Invoke(ctx context.Context, name string, request, reply any, 
 
 // RunTask serves a unary call.
 func (c *localCall) RunTask() {
-	defer c.connection.server.scheduler.releaseSlot(c.connection.selectLane(c.method))
+	defer c.lane.scheduler.releaseSlot(c.lane)
 	reply, err := c.runUnary(c)
 	c.replies <- reply
 	c.finish(err)

@@ -42,6 +42,7 @@ type ticket struct {
 
 // lane holds either the reads or the other calls of one connection, so that stalled writes delay no read.
 type lane struct {
+	scheduler    *scheduler
 	runningCount int
 	parked       list.List
 	parkedBytes  int64

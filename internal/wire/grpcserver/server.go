@@ -6,6 +6,7 @@ package grpcserver
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -24,9 +25,15 @@ type Server struct {
 	HTTPHandler http.Handler
 	// UnknownMethodError, if set, replaces Unimplemented.
 	UnknownMethodError error
+	// MaxStreamCount limits the streams that are no renewals, apart from reservedStreamCount of each connection.
+	MaxStreamCount int64
 
-	methods   map[string]*method
-	scheduler *scheduler
+	methods map[string]*method
+	// uploadScheduler has the calls whose request is still arriving when they start, so that a client which stalls
+	// inside those takes no slot from the others.
+	scheduler, uploadScheduler *scheduler
+	// streamCount counts the streams that MaxStreamCount limits.
+	streamCount atomic.Int64
 }
 
 // method has either a unary or a stream handler.
@@ -41,11 +48,17 @@ type method struct {
 
 // New returns a server without services. Close it when its connections have ended.
 func New() *Server {
-	return &Server{HTTPHandler: http.NotFoundHandler(), methods: map[string]*method{}, scheduler: newScheduler()}
+	return &Server{
+		HTTPHandler: http.NotFoundHandler(), MaxStreamCount: defaultMaxStreamCount, methods: map[string]*method{},
+		scheduler: newScheduler(), uploadScheduler: newScheduler(),
+	}
 }
 
 // Close ends the server's idle workers.
-func (s *Server) Close() { s.scheduler.workers.Close() }
+func (s *Server) Close() {
+	s.scheduler.workers.Close()
+	s.uploadScheduler.workers.Close()
+}
 
 // RegisterService implements grpc.ServiceRegistrar. Its handlers cannot send metadata.
 func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
