@@ -1,11 +1,13 @@
 package wire_test
 
 import (
+	"context"
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/wireserver"
 	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/securitytest"
@@ -30,6 +32,27 @@ func TestMessageIsNotDecodedWithoutRoomForItsStructs(t *testing.T) {
 			connection.Send(&kv.SessionMessage{Attach: make([]kv.WatchRequest, elementCount)}))
 		testsupport.WaitUntil(t, testTimeout, "the session has ended", func() bool { return connection.Err() != nil })
 		requireErrorText(t, connection.Err(), "memory budget")
+	})
+}
+
+func TestReplicationCallIsNotDecodedWithoutRoomForItsStructs(t *testing.T) {
+	runForFormats(t, func(t *testing.T, format codec.Format) {
+		const elementCount = 2_000_000
+		budgets := newSmallBudgets()
+		backend := wireserver.Backend{Budgets: budgets, Endpoint: mockEndpoint{
+			handle: func(context.Context, string, any) (any, error) { return &replication.Acknowledgement{}, nil },
+		}}
+		client := newEndpointClient(t, format, startServer(t, format, backend).address, network.DialTCP)
+		applyEvents := func(eventCount int) error {
+			_, err := callWithRetries(t, client.ApplyChanges,
+				&replication.ChangeBatch{Changes: []replication.Change{{Events: make([]kv.Event, eventCount)}}})
+			return err
+		}
+		testsupport.RequireNoError(t, applyEvents(elementCount/10))
+		_, err := client.ApplyChanges(newContext(t),
+			&replication.ChangeBatch{Changes: []replication.Change{{Events: make([]kv.Event, elementCount)}}})
+		requireErrorText(t, err, "memory budget")
+		waitUntilUnused(t, budgets.Replication)
 	})
 }
 

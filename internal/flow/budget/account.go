@@ -28,10 +28,11 @@ type Account struct {
 	bufferCount atomic.Int32
 
 	// budget.mutex guards the fields below. pooled is the part of held beyond the allowance.
-	pooled   Limits
-	waiters  [kindCount]list.List
-	progress progressWindow
-	isClosed bool
+	pooled          Limits
+	waiters         [kindCount]list.List
+	progress        progressWindow
+	isClosed        bool
+	earlierHoldings [kindCount]earlierHolding
 	// streams is nil unless the connection has independent ones.
 	streams Streams
 	// largeHolding is the lowest value of pooled since the last addition of over maxSmallBytes.

@@ -4,7 +4,7 @@
 // allowance uses no pool and no shared lock, so it is never refused and never waits. Beyond that:
 //
 //   - a request is refused if its account would hold more than the pool has left;
-//   - a large reply or watch event waits, before it is built, and the smallest goes first;
+//   - a large reply or watch event waits, before it is built, and the smallest goes first, unless one is overdue;
 //   - while a pool is short, the connections that hold part of it and do not read are evicted.
 //     Of an HTTP/2 connection, the streams that do not read are reset first, and also if they delay its others.
 //
@@ -66,6 +66,7 @@ type Budget struct {
 	// holders has the accounts that count in used, and waiting those that have a waiter.
 	holders map[*Account]struct{}
 	waiting [kindCount]map[*Account]struct{}
+	overdue [kindCount]overdueState
 	// lastTicket numbers the waiters.
 	lastTicket   uint64
 	evictedCount int64
@@ -88,13 +89,16 @@ func New(limits Limits) *Budget {
 }
 
 // Set is the budgets of a process. Forwarded requests have their own: in the clients',
-// two clusters that forward to each other could deadlock.
-type Set struct{ Clients, Forwarded *Budget }
+// two clusters that forward to each other could deadlock. Replication has the decoded forms of the other calls of
+// bridges, orchestrators and operators, which no client may delay.
+type Set struct{ Clients, Forwarded, Replication *Budget }
 
-// NewSet returns two budgets, each with the given pools.
+// NewSet returns budgets with the given pools.
 func NewSet(limits Limits) *Set {
 	set := &Set{Clients: New(limits), Forwarded: New(limits)}
-	set.Forwarded.allowances = forwardedAllowances
+	// An account may hold half of a pool, and one bridge can be the only caller.
+	set.Replication = New(Limits{Requests: 2 * limits[Requests]})
+	set.Forwarded.allowances, set.Replication.allowances = forwardedAllowances, forwardedAllowances
 	return set
 }
 
@@ -137,6 +141,7 @@ func (b *Budget) addBytes(a *Account, kind Kind, size int64) {
 	held := a.held[kind].Add(size)
 	change := max(0, held-b.allowances[kind]) - max(0, held-size-b.allowances[kind])
 	wasHolder := a.pooled != Limits{}
+	b.recordChange(a, kind, change)
 	b.used[kind] += change
 	a.pooled[kind] += change
 	if size > maxSmallBytes || a.pooled[kind] < a.largeHolding[kind] {
@@ -167,7 +172,7 @@ func (b *Budget) canReserve(a *Account, kind Kind, size int64) bool {
 		return a.pooled[kind]+size <= b.limits[kind]-b.used[kind]
 	}
 	return (a.waiters[kind].Len() == 0 && b.isWithinShare(a, kind) || b.mayPassLargeHolding(a, kind, size)) &&
-		b.hasRoom(kind, size)
+		b.hasRoom(kind, size) && b.mayPassOverdue(kind, size)
 }
 
 // findNextWaiter returns the first waiter of the account that would then hold the least, or nil.
@@ -175,8 +180,11 @@ func (b *Budget) findNextWaiter(kind Kind) (next *waiter) {
 	var nextTotal int64
 	for a := range b.waiting[kind] {
 		first := b.findAdmissibleWaiter(a, kind)
-		if first == nil {
+		if first == nil || first != b.overdue[kind].waiter && !b.mayPassOverdue(kind, first.size) {
 			continue
+		}
+		if first == b.overdue[kind].waiter && b.hasRoom(kind, first.size) {
+			return first
 		}
 		if total := a.pooled[kind] + first.size; next == nil || total < nextTotal ||
 			total == nextTotal && first.ticket < next.ticket {
@@ -202,6 +210,9 @@ func (b *Budget) removeWaiter(w *waiter) {
 		delete(b.waiting[w.kind], w.account)
 	}
 	w.element = nil
+	if b.overdue[w.kind].waiter == w {
+		b.overdue[w.kind] = overdueState{}
+	}
 }
 
 // closeAccount releases all that a holds, and ends its waits.
@@ -215,6 +226,7 @@ func (b *Budget) closeAccount(a *Account) {
 			b.callbacks = append(b.callbacks, first.onEnd)
 		}
 		a.held[kind].Store(closedBytes)
+		b.recordChange(a, kind, -a.pooled[kind])
 		b.used[kind] -= a.pooled[kind]
 		a.pooled[kind] = 0
 		b.grantWaiters(kind)

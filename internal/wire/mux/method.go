@@ -105,7 +105,8 @@ func (m Method) HasPriority() bool { return methods[m].priority }
 // NeedsSession is false for the methods of a replication connection.
 func (m Method) NeedsSession() bool { return m == MethodDo || m == MethodRenew }
 
-// IsBudgeted is false for the replication calls, so that no client can delay them. Their callers bound their number.
+// IsBudgeted is false for the replication calls, so that no client can delay them. Their callers bound their number,
+// and a pool of their own their decoded forms.
 func (m Method) IsBudgeted() bool {
 	return m.NeedsSession() || m == MethodForward || m == MethodForwardRenew || m == MethodForwardWrites
 }

@@ -44,10 +44,17 @@ type decodeCharge struct {
 	account *budget.Account
 	// Up to guaranteedBytes are charged with or without room.
 	size, guaranteedBytes int64
+	// A reservation takes at least stepBytes. unusedBytes is what remains of the last.
+	stepBytes, unusedBytes int64
 }
 
 // TryReserve implements codec.Reserver.
 func (c *decodeCharge) TryReserve(size int64) bool {
+	if size <= c.unusedBytes {
+		c.unusedBytes -= size
+		return true
+	}
+	c.unusedBytes, size = max(c.stepBytes-size, 0), max(c.stepBytes, size)
 	if c.size+size <= c.guaranteedBytes {
 		c.account.Charge(budget.Requests, size)
 	} else if !c.account.TryReserve(budget.Requests, size) {
@@ -57,18 +64,18 @@ func (c *decodeCharge) TryReserve(size int64) bool {
 	return !c.account.IsClosed()
 }
 
-// decodeMessage decodes a message that chargeMessage has charged for. It returns how much more it has taken from the
+// decodeMessage decodes a message that has passed chargeMessage. It returns how much more it has taken from the call's
 // account, also with an error.
 func (h *channel) decodeMessage(header mux.Header, body mux.Payload, pointerToStruct any) (int64, error) {
 	charge := &decodeCharge{account: h.account}
-	if header.Type == mux.FrameSession || header.Method == mux.MethodRenew || header.Method == mux.MethodForwardRenew {
+	if header.Type != mux.FrameSession && !header.Method.IsBudgeted() {
+		// A page of a seed has thousands of allocations, each of which would take the budget's mutex.
+		charge.account, charge.stepBytes = h.replicationAccount, int64(body.GetSize()/4)
+	}
+	if header.Type == mux.FrameSession || header.Method.HasPriority() {
 		charge.guaranteedBytes = maxUrgentExpansion * int64(body.GetSize())
 	}
-	var reserver codec.Reserver
-	if header.Type == mux.FrameSession || header.Method.IsBudgeted() {
-		reserver = charge
-	}
-	switch err := h.connection.server.format.UnmarshalWithin(body.JoinBlocks(), pointerToStruct, reserver); {
+	switch err := h.connection.server.format.UnmarshalWithin(body.JoinBlocks(), pointerToStruct, charge); {
 	case errors.Is(err, codec.ErrNoRoom):
 		return charge.size, errNoRoom
 	case err != nil:

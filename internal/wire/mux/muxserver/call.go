@@ -29,7 +29,7 @@ type serverCall struct {
 	ctx       context.Context
 	cancel    context.CancelFunc
 	startedAt time.Time
-	// charge, and then unsent, are used only if the method IsBudgeted.
+	// unsent replaces charge only if the method IsBudgeted.
 	charge budget.Call
 	unsent budget.Unsent
 	// hasSucceeded is true if the reply is a FrameReply, which counts as a heartbeat.
@@ -57,7 +57,11 @@ func (h *channel) startCall(header mux.Header, body mux.Payload) error {
 		return nil
 	}
 	call.startedAt = time.Now()
-	call.charge.Start(h.account, getCallCost(body.GetSize()))
+	if method.IsBudgeted() {
+		call.charge.Start(h.account, getCallCost(body.GetSize()))
+	} else {
+		call.charge.Start(h.replicationAccount, 0)
+	}
 	call.ctx, call.cancel = h.newCallContext()
 	call.decodeEarly()
 	h.mutex.Lock()
@@ -144,6 +148,8 @@ func (call *serverCall) finish(response any, err error) (reply mux.Message, hasO
 	reply.Priority = method.HasPriority()
 	if method.IsBudgeted() {
 		call.unsent = call.charge.Finish(reply.GetSize() + queuedOverheadBytes)
+	} else {
+		call.charge.Finish(0).Release()
 	}
 	if h.session != nil {
 		h.session.queuePendingUpdate()

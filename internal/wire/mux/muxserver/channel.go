@@ -27,9 +27,11 @@ type channel struct {
 	peer          Peer
 	clientVersion version.Number
 	account       *budget.Account
-	session       *session
-	isRelayed     bool
-	policy        *access.Policy
+	// replicationAccount is that of the methods that are not mux.Method.IsBudgeted.
+	replicationAccount *budget.Account
+	session            *session
+	isRelayed          bool
+	policy             *access.Policy
 	// isEtcdMigration is replication.IsEtcdMigrationSession for the session.
 	isEtcdMigration bool
 
@@ -92,6 +94,9 @@ func (h *channel) newCallContext() (context.Context, context.CancelFunc) {
 func (h *channel) closeAccount() {
 	if h.account != nil {
 		h.account.Close()
+	}
+	if h.replicationAccount != nil {
+		h.replicationAccount.Close()
 	}
 }
 

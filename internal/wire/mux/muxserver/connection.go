@@ -245,6 +245,7 @@ func (c *connection) openReplication() error {
 	}
 	mux.MarkReplicationConnection(peer.Conn)
 	c.root.account = c.server.openAccount(c.server.budgets.Forwarded, peer, c.transport.Close)
+	c.root.replicationAccount = c.server.openAccount(c.server.budgets.Replication, peer, c.transport.Close)
 	return nil
 }
 
