@@ -71,8 +71,10 @@ type indexedEvent struct {
 	revision kv.Revision
 	hash     uint64
 	// keyOffset is an index of Archive.keys, and rises with the order in the file.
-	keyOffset          int
-	keyBytes           uint32
+	keyOffset int
+	keyBytes  uint32
+	// storedBytes is the version's size in a node's database.
+	storedBytes        uint32
 	isDelete, isLeased bool
 }
 
@@ -193,7 +195,7 @@ func (a *Archive) readEvents() error {
 		}
 		a.events = append(a.events, indexedEvent{
 			location: location, revision: pair.ModRevision, hash: mvcc.HashKeyValue(pair), keyOffset: len(a.keys),
-			keyBytes: uint32(len(pair.Key)),
+			keyBytes: uint32(len(pair.Key)), storedBytes: uint32(mvcc.GetVersionSize(pair)),
 			isDelete: event.Type == kv.EventDelete, isLeased: pair.Lease != 0,
 		})
 		a.keys = append(a.keys, pair.Key...)

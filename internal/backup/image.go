@@ -42,7 +42,7 @@ type image struct {
 	// numbers after bump.
 	uncertain []kv.Revision
 	bump      kv.Revision
-	// byteCount is a lower bound of the size of the database.
+	// byteCount is the size of the keys and the history that each node loads.
 	byteCount int64
 }
 
@@ -98,7 +98,14 @@ func (i *image) keepHistory() {
 	header.Digest = replication.Digest(table.GetDigest())
 	for event := range a.listLatest(a.Revision) {
 		header.Digest += replication.Digest(event.hash)
-		i.byteCount += int64(event.location.GetByteCount())
+	}
+	for event := range a.listLatest(header.HistoryLowerBound) {
+		i.byteCount += int64(event.storedBytes)
+	}
+	for index := range a.events {
+		if event := &a.events[index]; event.revision > header.HistoryLowerBound {
+			i.byteCount += int64(event.storedBytes)
+		}
 	}
 }
 
@@ -110,7 +117,7 @@ func (i *image) dropHistory(longestTTL time.Duration) error {
 		if event.isLeased {
 			continue
 		}
-		i.byteCount += int64(event.location.GetByteCount())
+		i.byteCount += int64(event.storedBytes)
 		if event.revision <= a.certain.Position.Revision {
 			header.Digest += replication.Digest(event.hash)
 			continue

@@ -177,3 +177,18 @@ func TestOversizedValueIsRefused(t *testing.T) {
 		t.Fatalf("error is %v, expected the limit", err)
 	}
 }
+
+func TestImportCountsEveryVersionThatItLoads(t *testing.T) {
+	const path = "../base/snapshot/testdata/etcd-3.7.db"
+	a, err := Open(path)
+	testsupport.RequireNoError(t, err)
+	defer a.Close()
+	chosen, err := decideRestore(a, &Options{IsImport: true, BackupTime: testTime}, newObservation(testTime))
+	testsupport.RequireNoError(t, err)
+	built, err := newImage(a, chosen)
+	testsupport.RequireNoError(t, err)
+	stats := loadMachine(t, path, Options{IsImport: true}).GetView(state.PeerState{}).Keys.GetStats()
+	if expected := stats.LiveBytes + stats.HistoryBytes; built.byteCount != expected || stats.HistoryBytes == 0 {
+		t.Errorf("the import counts %d bytes, expected %d with some history", built.byteCount, expected)
+	}
+}

@@ -103,9 +103,10 @@ func executeStep(
 
 func checkSize(state *image, nodes cluster.View) error {
 	for _, node := range nodes.Nodes {
-		if status := node.Status; state.byteCount > status.MaxDatabaseBytes || state.byteCount > status.FreeDiskBytes {
+		if status := node.Status; state.byteCount >= status.MaxDatabaseBytes || state.byteCount > status.FreeDiskBytes {
 			return fmt.Errorf(
-				"the keys take %d bytes, but node %s has a database limit of %d bytes, and %d free on its disk",
+				"the keys and their history take %d bytes, but node %s has a database limit of %d bytes, and %d free "+
+					"on its disk",
 				state.byteCount, status.Node, status.MaxDatabaseBytes, status.FreeDiskBytes)
 		}
 	}

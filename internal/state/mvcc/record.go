@@ -32,6 +32,11 @@ const (
 	tombstoneVersion  = -1
 )
 
+// GetVersionSize returns what a put of keyValue, or a delete of its key, counts as in the size of a Store.
+func GetVersionSize(keyValue *kv.KeyValue) int {
+	return countedHeaderSize + len(keyValue.Key) + len(keyValue.Value)
+}
+
 // newRecord copies source into memory that the collector does not scan.
 func (a *allocator) newRecord(source *kv.KeyValue, position logPosition) *record {
 	return a.newHashedRecord(source, position, HashKeyValue(source))
