@@ -22,6 +22,8 @@ const (
 	// stragglerTimeout is how long a seed that a quorum holds waits for a node that makes no progress.
 	// Such a node later copies a peer's checkpoint, which costs a whole transfer.
 	stragglerTimeout = 2 * time.Second
+	// While it answers, the wait is at least one in stragglerDivisor of the time that the copies have taken.
+	stragglerDivisor = 8
 	// claimInterval separates a bridge's attempts to serve a node.
 	claimInterval = 8 * idleInterval
 	// From minDividedSeedBytes on, the bridges divide the standby's nodes among them, because the copies need over 5
@@ -72,7 +74,8 @@ func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID
 		})
 	}
 	highestChunks := make([]uint64, d.to.GetNodeCount())
-	progressAt := time.Now()
+	startedAt := time.Now()
+	progressAt := startedAt
 	for wakeup.Sleep(ctx, idleInterval) {
 		view := d.to.GetView()
 		if to, found := view.GetLatest(); found &&
@@ -88,11 +91,25 @@ func (d *direction) stageOnQuorum(ctx context.Context, seedID replication.SeedID
 			progressAt = time.Now()
 		}
 		if completeCount == len(view.Nodes) || completeCount >= view.GetQuorumSize() &&
-			time.Since(progressAt) > stragglerTimeout {
+			time.Since(progressAt) > getStragglerTimeout(view, seedID, progressAt.Sub(startedAt)) {
 			return true
 		}
 	}
 	return false
+}
+
+// getStragglerTimeout returns how long seedID waits without progress, after copies that took copyDuration. A node
+// shows none while it indexes its image, which takes longer for a larger one.
+func getStragglerTimeout(view cluster.View, seedID replication.SeedID, copyDuration time.Duration) time.Duration {
+	for _, node := range view.Nodes {
+		if !node.IsRecent() {
+			continue
+		}
+		if staged := &node.Status.Staged; staged.SeedID == seedID && staged.Next.ChunkIndex > 0 && !staged.Complete {
+			return max(stragglerTimeout, copyDuration/stragglerDivisor)
+		}
+	}
+	return stragglerTimeout
 }
 
 // getClaimDelay leaves the node at index to the bridge that the plan's order gives it, for two of that one's attempts.

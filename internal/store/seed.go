@@ -271,6 +271,9 @@ func (n *Node) finishStaging(progress *replication.SeedProgress) error {
 // takeStagedSeed returns the state that seedID installs. A node that did not stage
 // it gets it from a peer's checkpoint instead.
 func (n *Node) takeStagedSeed(seedID replication.SeedID) (*state.Machine, error) {
+	// StageSeed holds the mutex while it indexes and saves a whole image, which is faster than a transfer.
+	n.seed.mutex.Lock()
+	defer n.seed.mutex.Unlock()
 	if staged := n.seed.machine.Swap(nil); staged != nil && staged.seedID == seedID {
 		return staged.machine, nil
 	}
