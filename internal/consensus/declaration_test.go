@@ -190,8 +190,8 @@ func TestUncommittedEntriesLeaveNoFiles(t *testing.T) {
 	c.write(leader, 1)
 	c.verify()
 	c.stopAll()
-	// The marker, the identities, the log, the chunks and the roots.
-	if paths, err := filepath.Glob(filepath.Join(c.nodes[leader].directory, "*")); err != nil || len(paths) != 5 {
-		t.Fatalf("the directory holds %q with error %v, expected 5 entries", paths, err)
+	// The marker, the identities, the log, the chunks, the roots and the reserve.
+	if paths, err := filepath.Glob(filepath.Join(c.nodes[leader].directory, "*")); err != nil || len(paths) != 6 {
+		t.Fatalf("the directory holds %q with error %v, expected 6 entries", paths, err)
 	}
 }

@@ -27,6 +27,14 @@ func (f *FileSystem) handleCall(call *systemCall, path string) (uintptr, unix.Er
 		if f.freeBlockCount >= 0 && file.countNewBlocks(int64(arguments[3]), int64(arguments[2])) > f.freeBlockCount {
 			return 0, unix.ENOSPC
 		}
+	case unix.SYS_FALLOCATE:
+		if arguments[1] == 0 && !f.canPreallocate {
+			return 0, unix.EOPNOTSUPP
+		}
+		if arguments[1] == 0 && f.freeBlockCount >= 0 &&
+			file.countNewBlocks(int64(arguments[2]), int64(arguments[3])) > f.freeBlockCount {
+			return 0, unix.ENOSPC
+		}
 	case unix.SYS_MKDIRAT:
 		if file == nil && f.freeBlockCount == 0 {
 			return 0, unix.ENOSPC
@@ -51,6 +59,11 @@ func (f *FileSystem) handleCall(call *systemCall, path string) (uintptr, unix.Er
 	case unix.SYS_FTRUNCATE, unix.SYS_TRUNCATE:
 		f.record(file, operation{kind: kindTruncate, offset: int64(arguments[1])})
 	case unix.SYS_FALLOCATE:
+		if arguments[1] == 0 {
+			addedBytes := max(0, int64(arguments[2]+arguments[3])-file.size)
+			f.record(file, operation{kind: kindWrite, offset: file.size, data: make([]byte, addedBytes)})
+			break
+		}
 		if arguments[1]&unix.FALLOC_FL_PUNCH_HOLE == 0 {
 			f.t.Errorf("fallocate of %s with mode %#x is not modelled", path, arguments[1])
 		}

@@ -31,6 +31,7 @@ type FileSystem struct {
 	// freeBlockCount is negative if SetFreeBytes has not been called.
 	freeBlockCount int64
 	getSyncError   func(path string) unix.Errno
+	canPreallocate bool
 }
 
 // liveFile is a file as processes see it.
@@ -173,6 +174,13 @@ func (f *FileSystem) SetFreeBytes(byteCount int64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.freeBlockCount = byteCount / blockBytes
+}
+
+// EnablePreallocation lets fallocate extend a file. Otherwise that fails as on a file system without it.
+func (f *FileSystem) EnablePreallocation() {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.canPreallocate = true
 }
 
 // SetSyncErrors makes each sync return the result of getError, which must not use the file system.

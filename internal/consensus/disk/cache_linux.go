@@ -23,3 +23,8 @@ func ReleaseMappedPages(address, byteCount uintptr) {
 func PunchHole(file *os.File, offset, byteCount int64) {
 	_ = unix.Fallocate(int(file.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, byteCount)
 }
+
+// allocateBlocks extends file to byteCount allocated bytes, if the file system supports that and has the space.
+func allocateBlocks(file *os.File, byteCount int64) {
+	_ = unix.Fallocate(int(file.Fd()), 0, 0, byteCount)
+}

@@ -12,3 +12,6 @@ func ReleaseMappedPages(uintptr, uintptr) {}
 
 // PunchHole does nothing on this system.
 func PunchHole(*os.File, int64, int64) {}
+
+// allocateBlocks does nothing on this system.
+func allocateBlocks(*os.File, int64) {}

@@ -101,6 +101,11 @@ func (s *Store) SumChunkBytes(ids []ChunkID) int64 { return s.references.sumSize
 // lost its last owner: ReadChunk and SaveRoot then return ErrChunkNotFound.
 func (s *Store) Retain(ids []ChunkID) { s.references.adjustReferences(ids, 1) }
 
+// RetainIfPresent is Retain for a chunk that may have lost its last owner. It reports whether the chunk exists.
+func (s *Store) RetainIfPresent(id ChunkID) bool {
+	return s.references.acquireChunks([]ChunkID{id}, chunkCounts{referenceCount: 1}) == nil
+}
+
 // Release removes a reference from each chunk. A chunk that no root and no
 // reference names is deleted in the background.
 func (s *Store) Release(ids []ChunkID) { s.references.adjustReferences(ids, -1) }
@@ -182,6 +187,9 @@ func (s *Store) collectGarbage(ctx context.Context) {
 			return
 		}
 		s.deleteGarbageBatch(ctx)
+		if s.space.policy.Load() != nil && !s.IsFull() {
+			s.space.reserve.refill(s.GetFreeBytes)
+		}
 	}
 }
 

@@ -75,7 +75,7 @@ func AdoptCopy(directory string, backends map[codec.Format]Backend) error {
 	return writeIdentities(directory, &s.backend, record)
 }
 
-// storeFiles omits the subdirectories that Open does not read, such as corrupt contents and a volume's lost+found.
+// storeFiles omits the reserve and the subdirectories that Open does not read, such as corrupt contents or lost+found.
 // It follows the root's symbolic links, because opening a copy that had one would modify the original.
 type storeFiles struct {
 	fs.FS
@@ -96,6 +96,6 @@ func (f storeFiles) ReadDir(name string) ([]fs.DirEntry, error) {
 	}
 	ownNames := append([]string{f.backend.LogDirectory, partialCopyName}, f.backend.BlobNames...)
 	return slices.DeleteFunc(entries, func(entry fs.DirEntry) bool {
-		return name == "." && entry.IsDir() && !slices.Contains(ownNames, entry.Name())
+		return name == "." && (entry.IsDir() && !slices.Contains(ownNames, entry.Name()) || entry.Name() == ReserveName)
 	}), err
 }

@@ -26,7 +26,7 @@
 // and keeps the pages readable. If it failed for lack of space and its data is still in memory, that is written again.
 // Otherwise every later write of the log, or of chunks and roots, fails. The log's unsynced records are truncated, so
 // that a restart cannot read them from the page cache. A write without space first frees the unreferenced chunks, and
-// then the segments that are kept for reuse.
+// then the segments that are kept for reuse. Unless it is a chunk, it then shrinks the file reserved-space.
 //
 // # File identities
 //

@@ -65,7 +65,11 @@ func (s *Store) ReadLog() (Log, error) {
 // replace earlier ones of the same or a higher index. With sync, all appends so far are
 // durable on return. After an error the unsynced appends may or may not survive; synced ones are intact.
 func (s *Store) AppendLog(state *raftpb.HardState, entries []*raftpb.Entry, sync bool) error {
-	if err := s.writeOrWait(func() error { return s.appendOnce(state, entries, sync) }); err != nil {
+	var keptStepCount int64
+	if len(entries) > 0 {
+		keptStepCount = electionStepCount
+	}
+	if err := s.writeAboveReserve(keptStepCount, func() error { return s.appendOnce(state, entries, sync) }); err != nil {
 		return fmt.Errorf("append %d entries to the log: %w", len(entries), err)
 	}
 	return nil

@@ -43,6 +43,7 @@ type spaceState struct {
 	waiterCount atomic.Int64
 	// refusalTime is when WriteChunk last failed for lack of space, or nil.
 	refusalTime atomic.Pointer[time.Time]
+	reserve     spaceReserve
 }
 
 type waitPolicy struct {
@@ -51,9 +52,11 @@ type waitPolicy struct {
 }
 
 // WaitForSpace makes AppendLog, ResetLog and SaveRoot wait on a full disk, until ctx ends. It replaces an earlier call.
+// From then on the store keeps a reserve for them.
 // WriteChunk never waits, because its caller's other chunks may hold the space that the log needs.
 func (s *Store) WaitForSpace(ctx context.Context, logger *slog.Logger) {
 	s.space.policy.Store(&waitPolicy{ctx: ctx, logger: logger})
+	s.space.reserve.refill(s.GetFreeBytes)
 }
 
 // IsFull reports whether a write is waiting for space, or a chunk has recently been refused for lack of it.
@@ -75,9 +78,16 @@ func (s *Store) writeOrReclaim(write func() error) error {
 	return err
 }
 
-// writeOrWait repeats writeOrReclaim as WaitForSpace allows.
-func (s *Store) writeOrWait(write func() error) error {
+// writeOrWait is writeAboveReserve for a write that a restart or an election needs.
+func (s *Store) writeOrWait(write func() error) error { return s.writeAboveReserve(0, write) }
+
+// writeAboveReserve repeats writeOrReclaim while the reserve has over keptStepCount steps, and then as WaitForSpace
+// allows.
+func (s *Store) writeAboveReserve(keptStepCount int64, write func() error) error {
 	err := s.writeOrReclaim(write)
+	for IsFullError(err) && s.space.reserve.releaseStep(keptStepCount) {
+		err = write()
+	}
 	policy := s.space.policy.Load()
 	if !IsFullError(err) || policy == nil {
 		return err
@@ -96,6 +106,12 @@ func (s *Store) writeOrWait(write func() error) error {
 		policy.logger.Info("the disk has space again", "directory", s.directory)
 	}
 	return err
+}
+
+// Reclaim returns all unused space to the file system, without pacing.
+func (s *Store) Reclaim() {
+	s.reclaimChunks()
+	s.reclaimSpares()
 }
 
 // reclaimChunks deletes all unreferenced chunks without pacing. A failure only leaves the disk full.

@@ -64,3 +64,30 @@ func TestFullDiskRefusesChunksAndDelaysTheLog(t *testing.T) {
 		}
 	})
 }
+
+func TestLogEntriesLeaveTheReserveOfARestartAndAVote(t *testing.T) {
+	crashfs.RunIsolated(t, func() {
+		for _, backend := range backends {
+			w := startWorkload(t, backend, openStep, newAppendStep(1, 2, 1, true), newCheckpointStep(1))
+			// A write without space fails instead of waiting.
+			ctx, cancel := context.WithCancel(t.Context())
+			cancel()
+			w.files.EnablePreallocation()
+			w.store.WaitForSpace(ctx, slog.New(slog.DiscardHandler))
+			w.files.SetFreeBytes(0)
+			last := uint64(2)
+			for w.store.AppendLog(nil, newEntries(last+1, last+100, 1, 700), true) == nil {
+				last += 100
+			}
+			if last == 2 {
+				t.Fatal("the reserve took no entry")
+			}
+			testsupport.RequireNoError(t, w.runSteps(closeStep, openStep))
+			w.store.WaitForSpace(ctx, slog.New(slog.DiscardHandler))
+			w.files.SetFreeBytes(0)
+			testsupport.RequireNoError(t, w.store.SaveRoot("identity", disk.Root{Data: newData(1, 100_000)}))
+			w.files.SetFreeBytes(0)
+			testsupport.RequireNoError(t, errors.Join(w.store.AppendLog(newHardState(2, 0), nil, true), w.store.Close()))
+		}
+	})
+}

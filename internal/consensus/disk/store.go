@@ -130,6 +130,7 @@ func (s *Store) recoverDirectory(prepare func(*Store) error) (err error) {
 	if err := s.claimMarker(); err != nil {
 		return err
 	}
+	s.initializeReserve()
 	if err := prepare(s); err != nil {
 		return err
 	}
