@@ -38,7 +38,7 @@ func (l *loop) tickProgress() {
 	}
 	own := ownProgress{
 		leader: l.replica.liveness.leader, appliedIndex: node.reads.appliedIndex.Load(),
-		delay: time.Duration(node.delay.Load()),
+		delay: time.Duration(node.delay.Load()), space: *node.space.Load(),
 	}
 	own.isDiskStalled = node.GetLogWriteAge() > diskStallTimeout
 	l.replica.isDiskSlow = max(node.GetLogWriteAge(), time.Duration(node.logWriteDuration.Load())) >= slowThreshold
@@ -49,6 +49,7 @@ func (l *loop) tickProgress() {
 		node.transport.getLink(peer, purposeControl).report.Store(new(table.getReport(peer)))
 	}
 	node.quorumLagIndex.Store(table.lagIndex)
+	node.quorumSpace.Store(new(table.quorumSpace))
 	node.isDiskStalled.Store(own.isDiskStalled && table.hasSuccessor)
 	l.replica.isAbstaining = table.mustAbstain()
 	if l.leader == table.rejectedLeader {

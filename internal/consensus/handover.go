@@ -84,7 +84,7 @@ func (l *loop) resignIfUnfit(now time.Time) {
 		return
 	}
 	l.node.logger.Warn("giving up leadership", "links_late", l.progress.isDegraded, "disk_stalled",
-		l.progress.own.isDiskStalled,
+		l.progress.own.isDiskStalled, "freeing_space", l.progress.own.space.IsFull,
 		"fetching_checkpoint", isFetching, "lagging", l.node.isLagging(), "delay", time.Duration(l.node.delay.Load()))
 	if isUnfit {
 		l.progress.recordResignation()

@@ -196,6 +196,8 @@ type testCluster struct {
 	acceptsCopies        bool
 	// padsCheckpoints wraps each listMachine in a paddedMachine.
 	padsCheckpoints bool
+	// memoryBytes is Config.MemoryBytes.
+	memoryBytes int64
 
 	lastID       atomic.Uint64
 	mutex        sync.Mutex
@@ -340,7 +342,7 @@ func (c *testCluster) start(index int) *testProcess {
 		Cluster: c.name, Node: c.peers[index].Name, Peers: c.peers, Listener: borrowedListener{node.listener},
 		Dial: c.newDialer(node), Disk: store, Machine: process.machine, InitialCommand: node.initialCommand,
 		Logger: logger, tuning: &nodeTuning,
-		AcceptsCopies: c.acceptsCopies,
+		AcceptsCopies: c.acceptsCopies, MemoryBytes: c.memoryBytes,
 	}
 	if node.configured != nil {
 		config.Peers = node.configured

@@ -309,7 +309,7 @@ func (l *loop) handleEnvelope(from nodeID, received *envelope) {
 	switch {
 	case message.GetType() == raftpb.MsgSnap:
 		l.handleSnapshotOffer(message)
-	case message.GetType() != raftpb.MsgApp || !l.appender.isBacklogFull():
+	case message.GetType() != raftpb.MsgApp || !l.appender.isBacklogFull() && !l.progress.mustDropEntries():
 		if answer := l.replica.answerRepeatedProbe(message, l.node.commitIndex.Load()); answer != nil {
 			l.sendMessage(answer)
 		}

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -166,7 +165,7 @@ func (l *loop) actOnOwnRole() error {
 	members := l.replica.members
 	role := members.getPeer(members.self).Role
 	if role == RoleRemoved || members.self != l.replica.self {
-		return cmp.Or(l.node.saveMembers(), ErrRemoved)
+		return ErrRemoved
 	}
 	if role == RoleLeaving && l.node.onLeaving != nil {
 		l.node.onLeaving()

@@ -65,6 +65,9 @@ type Node struct {
 	transport    *transport
 	proposals    *proposalQueue
 	reads        *readQueue
+	// lastTransfer is nil until a checkpoint has been fetched.
+	lastTransfer atomic.Pointer[completedTransfer]
+	outgoing     outgoingTransfers
 	// inbox carries everything else that the loop must act on.
 	inbox *mailbox[event]
 
@@ -76,6 +79,8 @@ type Node struct {
 	wait                atomic.Pointer[JoinWait]
 	isDiskStalled       atomic.Bool
 	isDegraded          atomic.Bool
+	// space is the argument of SetSpace, and quorumSpace the result of GetQuorumSpace.
+	space, quorumSpace atomic.Pointer[SpaceReport]
 	// delay and machineDelay are the arguments of SetDelay, and sharedSlowness is State.SharedSlowness.
 	delay, machineDelay, sharedSlowness atomic.Int64
 	// A node is lagging until it has applied lagIndex, which follows a short log, and quorumLagIndex, which is
@@ -170,6 +175,8 @@ func Open(config Config) (*Node, error) {
 	n.proposals = newProposalQueue(n.inbox.wake)
 	n.reads = newReadQueue(n.inbox.wake)
 	n.wait.Store(new(JoinWait))
+	n.space.Store(new(SpaceReport))
+	n.quorumSpace.Store(new(SpaceReport))
 	n.leadership.Store(&leadership{changed: make(chan struct{})})
 	return n, nil
 }
@@ -219,6 +226,12 @@ func (n *Node) Run(ctx context.Context) error {
 	if errors.Is(err, errAbandonedHistory) {
 		// The stored commit index may lag by one write, and the next process must refuse too.
 		return errors.Join(err, n.saveHardState(nil))
+	}
+	if errors.Is(err, ErrRemoved) {
+		// The disk no longer waits for space. Without the record, the next process learns it from its peers.
+		if err := n.saveMembers(); err != nil {
+			n.logger.Warn("the removal of this node was not stored", "error", err)
+		}
 	}
 	if ctx.Err() != nil && errors.Is(err, ctx.Err()) {
 		if n.commitIndex.Load() > max(n.storedCommitIndex, n.checkpoints.getID().Index) {

@@ -48,7 +48,8 @@ type progressReport struct {
 	IsOnlyLate   bool   `field:"3"`
 	AppliedIndex uint64 `field:"4"`
 	// LateLeader is the sender's latest leader if that link is late and the sender can lead, and otherwise 0.
-	LateLeader nodeID `field:"5"`
+	LateLeader nodeID      `field:"5"`
+	Space      SpaceReport `field:"6"`
 }
 
 // streamSample is the state of one direction of a connection.
@@ -167,6 +168,7 @@ type ownProgress struct {
 	appliedIndex  uint64
 	delay         time.Duration
 	isDiskStalled bool
+	space         SpaceReport
 	// isReady means that only the progressTable could keep the node from leading.
 	isReady bool
 }
@@ -188,6 +190,8 @@ type progressVerdict struct {
 	lagIndex uint64
 	// medianDelay and sharedDelay are the median and the second highest of the connected voters' delays, on a leader.
 	medianDelay, sharedDelay time.Duration
+	// quorumSpace is the result of Node.GetQuorumSpace.
+	quorumSpace SpaceReport
 }
 
 // getRecord returns the record of peer, and creates it if necessary.
@@ -204,9 +208,11 @@ func (t *progressTable) tick(otherVoters []nodeID, own ownProgress) {
 	quorumSize := getQuorumSize(len(otherVoters) + 1)
 	var successorCount, lateCount, timelyCount, rejectingCount int
 	delays, appliedIndexes := []time.Duration{own.delay}, make([]uint64, quorumSize)
+	spaces := []SpaceReport{own.space}
 	for _, peer := range otherVoters {
 		if record := t.getRecord(peer); record.isConnected {
 			delays, appliedIndexes = append(delays, record.delay), append(appliedIndexes, record.report.AppliedIndex)
+			spaces = append(spaces, record.report.Space)
 			if record.report.CanLead {
 				successorCount++
 			}
@@ -225,8 +231,8 @@ func (t *progressTable) tick(otherVoters []nodeID, own ownProgress) {
 	oldest := &t.quorumIndexes[t.tickCount%lagTicks]
 	t.progressVerdict = progressVerdict{
 		hasSuccessor: successorCount >= quorumSize, hasTimelyQuorum: timelyCount+1 >= quorumSize,
-		isLateToQuorum: lateCount >= quorumSize,
-		lagIndex:       *oldest, medianDelay: delays[(len(delays)-1)/2], sharedDelay: delays[max(len(delays)-2, 0)],
+		isLateToQuorum: lateCount >= quorumSize, quorumSpace: getQuorumSpace(spaces, quorumSize),
+		lagIndex: *oldest, medianDelay: delays[(len(delays)-1)/2], sharedDelay: delays[max(len(delays)-2, 0)],
 	}
 	leaderRecord := t.records[own.leader]
 	t.isDegraded = t.isLateToQuorum && t.hasSuccessor || leaderRecord != nil && leaderRecord.report.IsOnlyLate
@@ -252,17 +258,24 @@ func (t *progressTable) recordResignation() { t.remainingHoldTime, t.outlierTime
 
 // isUnfit reports whether this node would be a worse leader than a peer that can lead.
 func (t *progressTable) isUnfit() bool {
-	return t.isLateToQuorum || t.own.isDiskStalled || t.own.appliedIndex < t.lagIndex || t.outlierTime >= maxOutlierTime
+	return t.hasLocalFault() || t.own.appliedIndex < t.lagIndex || t.outlierTime >= maxOutlierTime
 }
+
+// hasLocalFault reports a problem of this node's network, disk or space.
+func (t *progressTable) hasLocalFault() bool {
+	return t.isLateToQuorum || t.own.isDiskStalled || t.own.space.IsFull
+}
+
+// mustDropEntries reports whether this node must fall behind, so that it frees space faster than it uses it.
+func (t *progressTable) mustDropEntries() bool { return t.own.space.IsFull && t.hasSuccessor }
 
 func (t *progressTable) canLead() bool {
 	return t.own.isReady && !t.isUnfit() && t.remainingHoldTime == 0
 }
 
-// mustResign needs fast machines too unless the cause is the network or the disk, because an overload is never quite
-// even.
+// mustResign needs fast machines too unless the cause is a local fault, because an overload is never quite even.
 func (t *progressTable) mustResign() bool {
-	return t.hasSuccessor && (t.isLateToQuorum || t.own.isDiskStalled || t.isUnfit() && t.medianDelay < outlierMargin)
+	return t.hasSuccessor && (t.hasLocalFault() || t.isUnfit() && t.medianDelay < outlierMargin)
 }
 
 // mustAbstain reports whether this node must not campaign.
@@ -282,6 +295,6 @@ func (t *progressTable) getReport(peer nodeID) progressReport {
 	record := t.records[peer]
 	return progressReport{
 		CanLead: t.canLead(), Lateness: record.lateness, IsOnlyLate: record.isLinkLate() && t.hasTimelyQuorum,
-		AppliedIndex: t.own.appliedIndex, LateLeader: t.getLateLeader(),
+		AppliedIndex: t.own.appliedIndex, LateLeader: t.getLateLeader(), Space: t.own.space,
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/zorvanne/cutover/internal/base/version"
+	"github.com/zorvanne/cutover/internal/consensus/disk"
 )
 
 // purpose is what a peer connection is for.
@@ -44,6 +45,8 @@ type hello struct {
 	IsProbe bool `field:"12"`
 	// Clock is the sender's wall clock, in Unix microseconds.
 	Clock int64 `field:"13"`
+	// ReusesChunks asks the acceptor of purposeCheckpoint for transferHeader.ChunkIDs.
+	ReusesChunks bool `field:"14"`
 	// Record is the sender's membership, if that has changed. From and To then refer to it, and not to Members.
 	Record *memberRecord `field:"44"`
 	// Address is the dialer's own.
@@ -144,9 +147,12 @@ type peerEntry struct {
 
 // transferFrame is a frame of a checkpoint connection: any number of empty ones
 // while the source prepares, one with Header, and then one for each chunk.
+// If the header has ChunkIDs, the receiver answers it with HeldPositions, and the source omits those chunks.
 type transferFrame struct {
 	Header *transferHeader `field:"1"`
 	Chunk  []byte          `field:"2"`
+	// HeldPositions is in ascending order.
+	HeldPositions []uint64 `field:"3"`
 }
 
 type transferHeader struct {
@@ -159,6 +165,9 @@ type transferHeader struct {
 	ClockTermStarts []entryID `field:"5"`
 	// Members is at least as new as any membership up to ID.
 	Members *memberRecord `field:"6"`
+	// ChunkIDs is empty, or identifies each chunk for as long as the process SourceBoot runs.
+	ChunkIDs   []disk.ChunkID `field:"7"`
+	SourceBoot bootID         `field:"8"`
 }
 
 // getSize estimates the memory that a queued envelope holds.
