@@ -109,7 +109,7 @@ linters:
           allow: [github.com/zorvanne/cutover/kv]
           deny: [{pkg: github.com/zorvanne/cutover/, desc: see the import rules in docs/architecture.md}]
         state-machines:
-          files: ["**/internal/state/**", "**/internal/{replication,flow/headroom,flow/route,store/serving,store/compaction,cluster/etcd/protocol,orchestrator/core}/*.go", "!$test"]
+          files: ["**/internal/state/**", "**/internal/{replication,flow/headroom,flow/route,store/serving,store/compaction,store/pressure,cluster/etcd/protocol,orchestrator/core}/*.go", "!$test"]
           deny:
             - {pkg: net, desc: state machines do no I/O}
             - {pkg: os, desc: state machines do no I/O}

@@ -32,9 +32,8 @@ const (
 type Image struct {
 	Header replication.Header
 	Local  Local
-	// Release lets the machine trim the history that the image needs.
-	Release func()
 
+	releasePin func()
 	keys       *mvcc.Store
 	listLeases func() []replication.Lease
 	replies    dedup.Snapshot
@@ -80,9 +79,24 @@ func (m *Machine) captureAt(lowerBound kv.Revision) (*Image, error) {
 			WriterHorizon: m.replies.GetHorizon().Revision, WriterHorizonSequence: m.replies.GetHorizon().Sequence,
 			Gaps: m.keys.GetGaps(lowerBound), NextGap: m.keys.GetAnnouncedGap(),
 		},
-		Local: m.local, Release: release,
+		Local: m.local, releasePin: release,
 		keys: m.keys, listLeases: m.leases.Capture(), replies: m.replies.Capture(), retained: m.retained,
 	}, nil
+}
+
+// Release lets the machine trim the history that the image needs. It is idempotent.
+func (i *Image) Release() { i.releasePin() }
+
+// ReleaseThrough lets the machine trim the history up to revision. Only the later history and the sections after it
+// remain readable. It must not run concurrently with Release.
+func (i *Image) ReleaseThrough(revision kv.Revision) error {
+	release, err := i.keys.Pin(revision)
+	if err != nil {
+		return err
+	}
+	i.Release()
+	i.releasePin = release
+	return nil
 }
 
 // ReadChunk returns the chunk at cursor, which holds records of cursor.Section only

@@ -28,6 +28,8 @@ type View struct {
 	ProducedBytes int64
 	// DatabaseBytes is the size that Command.MaxDatabaseBytes limits.
 	DatabaseBytes int64
+	// PutBytes is Keys.GetPutBytes at Position.
+	PutBytes int64
 	// Keys may be ahead of Position: read it only at GetVisible's revision.
 	Keys *mvcc.Store
 	// PinnedSeed is the image that OpenLink pinned, or nil.
@@ -114,7 +116,7 @@ func (m *Machine) GetView(peer PeerState) *View {
 		RetainedBytes: m.retained.byteCount, Keys: m.keys, PinnedSeed: m.pinnedSeed, Peer: peer,
 		LeaseDeferral: m.leases.GetDeferral(), compaction: m.compaction, retained: m.retained,
 		DatabaseBytes: m.keys.GetSize(m.compaction), ProducedBytes: m.producedBytes,
-		LongestTTL: m.leases.GetLongestTTL(),
+		LongestTTL: m.leases.GetLongestTTL(), PutBytes: m.keys.GetPutBytes(),
 	}
 }
 

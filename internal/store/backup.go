@@ -3,6 +3,7 @@ package store
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,7 +68,8 @@ func (n *Node) ReadBackup(
 
 // findStream begins a stream of write's output if request is the first of its backup.
 func (t *backupTable) findStream(
-	request *replication.ReadBackupRequest, node string, write func(context.Context, io.Writer) error,
+	request *replication.ReadBackupRequest, node string,
+	write func(context.Context, context.CancelCauseFunc, io.Writer) error,
 ) (*backupStream, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -76,18 +78,20 @@ func (t *backupTable) findStream(
 		return stream, nil
 	case request.Offset != 0 || request.IsCancelled:
 		return nil, kv.NewError(kv.CodeRefused,
-			"node %s has ended the backup: it has restarted, or the backup was not read for %v, or took over %v",
-			node, backupIdleTimeout, maxBackupDuration)
+			"node %s has ended the backup: it has restarted, or the backup was not read for %v, took over %v, or held "+
+				"compacted history while the node was short of memory or disk", node, backupIdleTimeout,
+			maxBackupDuration)
 	case len(t.streams) >= maxBackupCount:
 		return nil, kv.NewError(kv.CodeLimitExceeded, "node %s is already writing its limit of %d backups", node,
 			maxBackupCount)
 	}
 	stream := &backupStream{}
-	stream.ctx, stream.cancel = context.WithTimeout(context.Background(), maxBackupDuration)
+	parent, cancelWithCause := context.WithCancelCause(context.Background())
+	stream.ctx, stream.cancel = context.WithTimeout(parent, maxBackupDuration)
 	stream.idleTimer = time.AfterFunc(backupIdleTimeout, stream.cancel)
 	var stop func()
 	stream.readBlock, stop = iter.Pull2(func(yield func([]byte, error) bool) {
-		if err := write(stream.ctx, blockWriter(yield)); err != nil && stream.ctx.Err() == nil {
+		if err := write(stream.ctx, cancelWithCause, blockWriter(yield)); err != nil && stream.ctx.Err() == nil {
 			yield(nil, err)
 		}
 	})
@@ -126,7 +130,8 @@ func (s *backupStream) read(request *replication.ReadBackupRequest) ([]byte, err
 	s.idleTimer.Stop()
 	data, err, _ := s.readBlock()
 	if s.ctx.Err() != nil {
-		return nil, kv.NewError(kv.CodeRefused, "the backup was cancelled, or took over %v", maxBackupDuration)
+		return nil, cmp.Or[error](getSpaceCause(s.ctx),
+			kv.NewError(kv.CodeRefused, "the backup was cancelled, or took over %v", maxBackupDuration))
 	}
 	s.idleTimer.Reset(backupIdleTimeout)
 	s.offset += int64(len(data))
@@ -144,12 +149,14 @@ func (yield blockWriter) Write(data []byte) (int, error) {
 }
 
 // writeBackup writes blocks of about replication.PageBytes to output, at the pace of a seed.
-func (n *Node) writeBackup(ctx context.Context, output io.Writer) error {
+// cancel ends ctx.
+func (n *Node) writeBackup(ctx context.Context, cancel context.CancelCauseFunc, output io.Writer) error {
 	image, capturedAt, err := n.captureVisible(ctx)
 	if err != nil {
 		return err
 	}
 	defer image.Release()
+	defer n.space.readers.register(image.Header.HistoryLowerBound, cancel)()
 	pace := &backupPace{ctx: ctx, output: output, getShare: n.getCopyShare, sliceStart: time.Now()}
 	buffered := bufio.NewWriterSize(pace, replication.PageBytes)
 	// A restore adds the backup's age to its revision, so one wrong clock must not date it.

@@ -113,6 +113,14 @@ func (n *Node) ApplyChanges(ctx context.Context, batch *replication.ChangeBatch)
 		if err != nil || serving.HoldsBatch(v.View, batch) {
 			return acknowledgement, err
 		}
+		if n.raft.GetQuorumSpace().IsFull {
+			// A standby cannot refuse a change, so it lags until it has freed space.
+			if !wakeup.Sleep(ctx, spaceInterval) {
+				return nil, ctx.Err()
+			}
+			gapDeadline = time.Now().Add(maxGapWait)
+			continue
+		}
 		proposed, err := n.proposeChanges(ctx, v, batch)
 		if err != nil {
 			return nil, err

@@ -102,11 +102,10 @@ type Node struct {
 	headroom      atomic.Pointer[headroom.Reading]
 	bulk          bulkTracker
 	compactor     compactor
+	space         spaceState
 	replayed      replayedRevisions
 	grace         leaseGrace
 
-	// checkpointRevision holds back trimming, so that the next checkpoint can be incremental.
-	checkpointRevision   atomic.Int64
 	failedRequestCount   atomic.Int64
 	changeBytesPerSecond atomic.Int64
 	// OlderGatewayCount is that of wireserver.Backend.
@@ -145,6 +144,7 @@ func Open(config Config) (*Node, error) {
 	n.admission, n.endedWrites.added = admission.NewQueue(), make(chan struct{}, 1)
 	n.load.Store(new(admission.NodeLoad))
 	n.headroom.Store(&headroom.Reading{})
+	n.space.initialize(config.Disk)
 	n.publishView()
 
 	initialCommand, err := loadInitialCommand(config.Disk)
@@ -171,7 +171,7 @@ func (n *Node) Run(ctx context.Context) error {
 	for _, task := range []func(context.Context){
 		n.hub.Run, n.admission.Run, n.runLoadMeasurements, n.renewals.run, n.confirmations.run, n.relayedWrites.run,
 		n.runStandaloneResume, n.runLeaseClock, n.runAcknowledgements, n.runProbes, n.runUpgrades, n.runCompaction,
-		n.runTrimming, n.runHealthChecks, n.runHeadroomMeter, n.sessions.runSweeps, n.runWriteReleases,
+		n.runSpaceMonitor, n.runHealthChecks, n.runHeadroomMeter, n.sessions.runSweeps, n.runWriteReleases,
 	} {
 		group.Go(func() error {
 			task(ctx)

@@ -77,17 +77,19 @@ func (n *Node) applyCommands(index uint64, commands []state.Command) ([]state.Re
 func (r *replica) Checkpoint() func(context.Context, disk.Root) (disk.Root, error) {
 	n := (*Node)(r)
 	n.mutex.Lock()
-	image := n.machine.Capture()
+	image, v := n.machine.Capture(), n.GetView()
 	n.mutex.Unlock()
 	return func(ctx context.Context, previous disk.Root) (disk.Root, error) {
 		defer image.Release()
+		n.space.isSaving.Store(true)
+		defer n.space.isSaving.Store(false)
 		staged, err := n.loadUsefulStagedRoot(previous)
 		if err != nil {
 			return disk.Root{}, err
 		}
 		root, err := checkpoint.Save(ctx, n.config.Disk, image, previous, staged)
 		if err == nil {
-			n.checkpointRevision.Store(int64(image.Header.Position.Revision))
+			n.recordCheckpoint(v, root)
 		}
 		return root, err
 	}
@@ -104,7 +106,7 @@ func (r *replica) Restore(root disk.Root) error {
 	defer n.mutex.Unlock()
 	n.machine = machine
 	n.publishView()
-	n.checkpointRevision.Store(int64(n.current.Load().Position.Revision))
+	n.recordCheckpoint(n.GetView(), root)
 	return n.recordFeatureVersion()
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -38,6 +39,9 @@ func (n *Node) Scan(ctx context.Context, request *replication.ScanRequest) (*rep
 		return nil, err
 	}
 	defer release()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer n.space.readers.register(request.Revision, cancel)()
 	defer n.holdHistory(ctx, request.Revision)()
 
 	// Each thread takes several parts, because their sizes differ.
@@ -49,7 +53,7 @@ func (n *Node) Scan(ctx context.Context, request *replication.ScanRequest) (*rep
 		return scanner.scanPart(bounds[index], bounds[index+1], &parts[index], pause)
 	})
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(getSpaceCause(ctx), err)
 	}
 	result := &replication.ScanResult{BucketHashes: make([]uint64, replication.ScanBucketCount)}
 	for _, part := range parts {

@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// A node's memory is at least this many times its database and its retained changes; see journal/database-limit.md.
+	// A node's memory is at least this many times its database; see journal/database-limit.md.
 	memoryPerDatabaseByte = 4
-	memoryPerRetainedByte = 8
+	// Its memory and its disk are each at least this many times its retained changes.
+	spacePerRetainedByte = 8
 	// Its disk holds a checkpoint that is up to a third garbage, the rewrite of that, and the log.
 	diskPerDatabaseByte = 4
 
@@ -55,12 +56,15 @@ func (s *Space) getDatabaseLimit(v *state.View) int64 {
 }
 
 // getRetentionLimit returns state.Command.MaxRetainedBytes.
-func (s *Space) getRetentionLimit() int64 { return s.MemoryBytes / memoryPerRetainedByte }
+func (s *Space) getRetentionLimit() int64 {
+	return min(cmp.Or(s.MemoryBytes, s.DiskBytes), cmp.Or(s.DiskBytes, s.MemoryBytes)) / spacePerRetainedByte
+}
 
 func (n *Node) newWriteCommand(v *state.View, request *kv.Request) state.Command {
 	space := &n.config.Space
 	command := state.Command{
-		Request: request, MaxDatabaseBytes: space.getDatabaseLimit(v), MaxRetainedBytes: space.getRetentionLimit(),
+		Request: request, MaxDatabaseBytes: n.space.budget.Load().lowerLimit(v, space.getDatabaseLimit(v)),
+		MaxRetainedBytes: space.getRetentionLimit(),
 	}
 	if blocking := n.compactor.blockingAcknowledgement.Load(); blocking != nil && *blocking == v.Local.Acknowledged {
 		command.MaxRetainedBytes = 1 // This breaks an async link.
@@ -68,8 +72,14 @@ func (n *Node) newWriteCommand(v *state.View, request *kv.Request) state.Command
 	return command
 }
 
-func (s *Space) fillStatus(v *state.View, status *replication.Status) {
+func (n *Node) fillSpaceStatus(v *state.View, status *replication.Status) {
+	s := &n.config.Space
 	status.DatabaseBytes, status.MaxDatabaseBytes = v.DatabaseBytes, s.getDatabaseLimit(v)
+	if v.IsPrimary() && n.space.budget.Load().isExhausted(v) {
+		status.MaxDatabaseBytes = min(status.MaxDatabaseBytes, max(1, v.DatabaseBytes))
+	}
+	status.FreeDiskBytes = n.config.Disk.GetFreeBytes()
+	status.IsDiskFull = n.config.Disk.IsFull() || n.space.isDiskExhausted.Load()
 	if !v.Control.ClaimsAuthority(v.Name) {
 		// A standby proposes no writes, and a seed must fit its own limit, whatever that of an earlier primary was.
 		status.MaxDatabaseBytes = s.getOwnLimit()
@@ -109,6 +119,10 @@ func (n *Node) runCompaction(ctx context.Context) {
 			Revision: v.GetVisible().Revision, Compaction: v.GetCompaction(), Limit: v.GetCompactionLimit(),
 			SizeBytes: v.DatabaseBytes, MaxBytes: space.getDatabaseLimit(v.View), RetainedBytes: v.RetainedBytes,
 			HasAsyncEtcdLink: v.hasAsyncEtcdLink(),
+		}
+		if n.space.isSevere.Load() || n.space.budget.Load().isExhausted(v.View) {
+			// The history of the compaction revision itself, and all after it, is freed only by another compaction.
+			usage.MaxBytes = min(usage.MaxBytes, usage.SizeBytes)
 		}
 		if link, peer := &v.Control.Link, &v.Peer.Confirmation; link.State == replication.LinkSeeding &&
 			peer.SeedID == link.SeedID {

@@ -18,7 +18,6 @@ func (n *Node) GetStatus(_ context.Context, request *replication.StatusRequest) 
 		WasVacantAtStart: n.wasVacantAtStart, IsLagging: raft.IsLagging || raft.IsDegraded,
 		Membership: n.GetMembership(), MissingMembers: raft.Wait.MissingMembers, NeedsRestore: raft.Wait.NeedsRestore,
 		KeyCount: stats.KeyCount, LeaseCount: int64(v.LeaseCount), DataBytes: stats.LiveBytes + stats.HistoryBytes,
-		FreeDiskBytes: n.config.Disk.GetFreeBytes(), IsDiskFull: n.config.Disk.IsFull(),
 		ExpiredLeaseCount: v.ExpiredLeaseCount, FailedRequestCount: n.failedRequestCount.Load(),
 		Staged: n.seed.getProgress(), MirroringBridge: n.readers.getActiveBridge(time.Now()),
 		ConnectedPeers: n.raft.ListConnectedPeers(), LogWriteAge: n.raft.GetLogWriteAge(), Headroom: *n.headroom.Load(),
@@ -31,7 +30,7 @@ func (n *Node) GetStatus(_ context.Context, request *replication.StatusRequest) 
 	n.health.fillStatus(v, status)
 	n.relays.fillStatus(request, status)
 	n.bulk.fillStatus(status)
-	n.config.Space.fillStatus(v.View, status)
+	n.fillSpaceStatus(v.View, status)
 	n.fillGroups(status)
 	if request != nil && request.ListsSessions {
 		status.Sessions = n.listSessions()

@@ -88,10 +88,12 @@ func (n *Node) writeLocally(ctx context.Context, v *view, request *kv.Request) (
 
 // commitWrite commits command on the primary of v, and returns its result or its error once that is visible.
 func (n *Node) commitWrite(ctx context.Context, v *view, command state.Command) (state.Result, error) {
+	dropRefusedValues(&command)
 	result, err := n.commit(ctx, command, v.role.Done())
 	if err != nil {
 		return state.Result{}, err
 	}
+	n.explainRefusals(v.View, &command, &result)
 	if result.Error != nil && result.Error.Code == kv.CodeRefused {
 		return state.Result{}, errRoleChanged
 	}

@@ -162,6 +162,8 @@ func Save(ctx context.Context, store *disk.Store, image *state.Image, candidates
 		})
 		writer.manifest.Header.Gaps = slices.Concat(trimmedGaps, image.Header.Gaps)
 		writer.reuse(base, baseRoot, func(info chunkInfo) bool { return info.Section == state.SectionBase })
+		// Checkpoints that follow each other without a pause would otherwise prevent every trim.
+		err = image.ReleaseThrough(previous.Header.Position.Revision)
 	}
 	if err == nil {
 		lowerBound := writer.manifest.Header.HistoryLowerBound
@@ -212,6 +214,28 @@ func (m *manifest) hasOversizedChunk() bool {
 func NeedsRewrite(store *disk.Store, root disk.Root) bool {
 	decoded, err := decodeManifest(store, root)
 	return err == nil && decoded.hasOversizedChunk()
+}
+
+// Size is the disk that the chunks of an image take.
+type Size struct {
+	// KeyBytes is that of the base and the history, and TableBytes that of the sections which Save never reuses.
+	KeyBytes, TableBytes int64
+}
+
+// ReadSize returns the size of the image at root.
+func ReadSize(store *disk.Store, root disk.Root) (size Size, err error) {
+	decoded, err := decodeManifest(store, root)
+	if err != nil {
+		return Size{}, err
+	}
+	for _, info := range decoded.Chunks {
+		if info.Section <= state.SectionHistory {
+			size.KeyBytes += info.ByteCount
+		} else if info.Section != state.SectionChanges {
+			size.TableBytes += info.ByteCount
+		}
+	}
+	return size, nil
 }
 
 // ReadHeader returns the header of the image at root.

@@ -21,6 +21,7 @@ import (
 )
 
 type fixture struct {
+	rebaser  Rebaser
 	t        *testing.T
 	store    *disk.Store
 	machine  *state.Machine
@@ -177,7 +178,7 @@ func (f *fixture) saveTrimmableHistory(keptValueBytes int) {
 
 func (f *fixture) requireRebase(expected bool, getView func() *state.View) {
 	f.t.Helper()
-	if written, err := Rebase(f.t.Context(), f.store, f.root, getView); written != expected || err != nil {
+	if written, err := f.rebaser.Rebase(f.t.Context(), f.store, f.root, getView); written != expected || err != nil {
 		f.t.Fatalf("Rebase = %t, %v; expected %t", written, err, expected)
 	}
 }
@@ -315,6 +316,66 @@ func TestCheckpointWritesEachRetainedChangeOnceUntilItsChunkIsPartlyAcknowledged
 				f.t.Fatalf("after the acknowledgement of %+v a checkpoint wrote %d changes, expected %d",
 					test.acknowledged, count, test.expectedCount)
 			}
+		}
+	})
+}
+
+func TestBaseIsRewrittenOnceItsDeletedKeysAreTrimmed(t *testing.T) {
+	runOnBothFormats(t, func(f *fixture) {
+		f.rebaser.IsUrgent.Store(true)
+		for index := range 35 {
+			f.write(kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte{1, byte(index)}, Value: make([]byte, 1<<20)}}})
+		}
+		f.writeRandomKeys(5, 1)
+		f.compactAndTrim()
+		f.saveAndCompare()
+		f.writeRandomKeys(5, 1)
+		f.write(kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.KeyRange{Key: []byte{1}, End: []byte{2}}}}})
+		f.compactAndTrim()
+		f.saveAndCompare()
+		// The keys still exist at the lower bound, so the same base would be written again.
+		f.requireRebase(false, f.getView)
+		f.writeRandomKeys(5, 1)
+		f.saveAndCompare()
+		f.compactAndTrim()
+		f.requireRebase(true, f.getView)
+		f.saveAndCompare()
+		if byteCount := f.store.SumChunkBytes(f.root.Chunks); byteCount > 1<<20 {
+			f.t.Fatalf("the checkpoint has %d bytes, expected at most 1 MiB", byteCount)
+		}
+	})
+}
+
+func TestShortDiskMakesASmallRewriteWorthwhile(t *testing.T) {
+	runOnBothFormats(t, func(f *fixture) {
+		f.writeRandomKeys(150, 64<<10)
+		f.saveAndCompare()
+		f.compactAndTrim()
+		f.requireRebase(false, f.getView)
+		f.rebaser.IsDiskShort.Store(true)
+		f.requireRebase(true, f.getView)
+		f.saveAndCompare()
+		f.saveAndCompare()
+		f.requireRebase(false, f.getView)
+		if byteCount := f.rebaser.WrittenBytes.Load(); byteCount != 0 {
+			f.t.Fatalf("WrittenBytes = %d after the adoption, expected 0", byteCount)
+		}
+	})
+}
+
+func TestIncrementalCheckpointDoesNotPreventATrim(t *testing.T) {
+	runOnBothFormats(t, func(f *fixture) {
+		f.writeRandomKeys(50, 100)
+		f.saveAndCompare()
+		saved := f.getView()
+		f.writeRandomKeys(50, 100)
+		image := f.machine.Capture()
+		defer image.Release()
+		_, err := Save(f.t.Context(), f.store, image, f.root)
+		f.check(err)
+		saved.Keys.Trim(image.Header.Position.Revision)
+		if actual := saved.Keys.GetHistoryLowerBound(); actual != saved.Position.Revision {
+			f.t.Fatalf("the history is trimmed through revision %d, expected %d", actual, saved.Position.Revision)
 		}
 	})
 }

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/consensus/disk"
@@ -26,11 +27,29 @@ const (
 	budgetPollInterval      = 20 * time.Millisecond
 )
 
+// Rebaser rewrites the base of a node's checkpoint. Its fields may be used while Rebase runs.
+type Rebaser struct {
+	// IsUrgent lifts the limit on the rate, and IsDiskShort makes a smaller gain worth a rewrite.
+	IsUrgent, IsDiskShort atomic.Bool
+	// IsRunning is true while a base is being written.
+	IsRunning atomic.Bool
+	// WrittenBytes is the size of the base that is being written or awaits adoption.
+	WrittenBytes atomic.Int64
+	// GrownBytes is the growth of the store since the running rewrite began, or 0.
+	GrownBytes atomic.Int64
+}
+
 // Rebase writes a new base for the checkpoint at root if that is due, and reports whether it did.
 // It takes up to about maxRebaseDuration, during which Save may run and history cannot be trimmed.
 // It gives up when getView returns other keys than at first.
-func Rebase(ctx context.Context, store *disk.Store, root disk.Root, getView func() *state.View) (bool, error) {
-	if _, found, err := store.LoadRoot(nextBaseRootName); found || err != nil {
+func (r *Rebaser) Rebase(
+	ctx context.Context, store *disk.Store, root disk.Root, getView func() *state.View,
+) (isWritten bool, err error) {
+	nextRoot, found, err := store.LoadRoot(nextBaseRootName)
+	if !isNextBaseOf(nextRoot, root) {
+		r.WrittenBytes.Store(0)
+	}
+	if found || err != nil {
 		return false, err
 	}
 	v := getView()
@@ -38,7 +57,7 @@ func Rebase(ctx context.Context, store *disk.Store, root disk.Root, getView func
 		Control: v.Control, Position: v.Position, HistoryLowerBound: v.Keys.GetHistoryLowerBound(),
 	}
 	previous, _, err := findPredecessor(store, &header, v.Local, []disk.Root{root})
-	if err != nil || !previous.needsRebase(header.HistoryLowerBound, v.Keys.GetStats().LiveBytes) {
+	if err != nil || !previous.needsRebase(header.HistoryLowerBound, v.Keys.GetStats(), r.IsDiskShort.Load()) {
 		return false, err
 	}
 	release, err := v.Keys.Pin(header.HistoryLowerBound)
@@ -50,11 +69,21 @@ func Rebase(ctx context.Context, store *disk.Store, root disk.Root, getView func
 	defer writer.Release()
 	writer.reuse(&manifest{Chunks: previous.Chunks[:1]}, root, func(chunkInfo) bool { return true })
 
-	startTime, startStats, writtenBytes := time.Now(), v.Keys.GetStats(), int64(0)
+	r.IsRunning.Store(true)
+	defer func() {
+		r.IsRunning.Store(false)
+		r.GrownBytes.Store(0)
+		if !isWritten {
+			r.WrittenBytes.Store(0)
+		}
+	}()
+	startTime, startStats := time.Now(), v.Keys.GetStats()
 	for from, more := []byte(nil), true; more; more = from != nil {
-		for writtenBytes > getRebaseBudget(time.Since(startTime), startStats, v.Keys.GetStats()) && ctx.Err() == nil {
+		for r.WrittenBytes.Load() > getRebaseBudget(time.Since(startTime), startStats, v.Keys.GetStats()) &&
+			!r.IsUrgent.Load() && ctx.Err() == nil {
 			time.Sleep(budgetPollInterval)
 		}
+		r.GrownBytes.Store(getGrownBytes(startStats, v.Keys.GetStats()))
 		if getView().Keys != v.Keys {
 			return false, nil
 		}
@@ -66,7 +95,7 @@ func Rebase(ctx context.Context, store *disk.Store, root disk.Root, getView func
 		if err != nil {
 			return false, err
 		}
-		writtenBytes += byteCount
+		r.WrittenBytes.Add(byteCount)
 	}
 	err = store.SaveRoot(nextBaseRootName, writer.GetRoot())
 	return err == nil, err
@@ -76,24 +105,44 @@ func Rebase(ctx context.Context, store *disk.Store, root disk.Root, getView func
 // the store's growth since start, which bounds the history that accumulates during the rewrite.
 func getRebaseBudget(elapsed time.Duration, start, current mvcc.Stats) int64 {
 	bytesPerSecond := max(minRebaseBytesPerSecond, float64(start.LiveBytes)/maxRebaseDuration.Seconds())
-	grownBytes := current.LiveBytes + current.HistoryBytes - start.LiveBytes - start.HistoryBytes
-	return int64(bytesPerSecond*elapsed.Seconds()) + rebaseGrowthFactor*max(0, grownBytes)
+	return int64(bytesPerSecond*elapsed.Seconds()) + rebaseGrowthFactor*getGrownBytes(start, current)
 }
 
-// needsRebase reports whether a base of liveBytes at lowerBound would free half as much disk as the checkpoint would
-// then take. History that only added keys frees none.
-func (m *manifest) needsRebase(lowerBound kv.Revision, liveBytes int64) bool {
-	var baseBytes, trimmedBytes, totalBytes int64
+func getGrownBytes(start, current mvcc.Stats) int64 {
+	return max(0, current.LiveBytes+current.HistoryBytes-start.LiveBytes-start.HistoryBytes)
+}
+
+// needsRebase reports whether a base at lowerBound would free half as much disk as the checkpoint would then take, or
+// an eighth if isDiskShort. History that only added keys frees none. stats describes the store in memory.
+func (m *manifest) needsRebase(lowerBound kv.Revision, stats mvcc.Stats, isDiskShort bool) bool {
+	var baseBytes, trimmedBytes, laterBytes, totalBytes int64
 	for _, info := range m.Chunks {
 		totalBytes += info.ByteCount
-		if info.Section == state.SectionBase {
+		switch {
+		case info.Section == state.SectionBase:
 			baseBytes += info.ByteCount
-		} else if info.Section == state.SectionHistory && info.LastRevision <= lowerBound {
+		case info.Section == state.SectionHistory && info.LastRevision <= lowerBound:
 			trimmedBytes += info.ByteCount
+		case info.Section == state.SectionHistory:
+			laterBytes += info.ByteCount
 		}
 	}
-	freedBytes := trimmedBytes - max(0, liveBytes-baseBytes)
-	return freedBytes > max(minRebaseBytes, (totalBytes-freedBytes)/2)
+	// The current keys alone do not show that the base has shrunk, because their deletes may follow lowerBound. The
+	// store holds the next base and all later history, so that is its upper bound.
+	nextBaseBytes := min(max(stats.LiveBytes, baseBytes), max(0, stats.LiveBytes+stats.HistoryBytes-laterBytes))
+	freedBytes := baseBytes + trimmedBytes - nextBaseBytes
+	requiredBytes := max(minRebaseBytes, (totalBytes-freedBytes)/2)
+	if isDiskShort {
+		requiredBytes = max(baseChunkBytes, (totalBytes-freedBytes)/8)
+	}
+	// After a trim past the checkpoint, Save writes a whole image.
+	return lowerBound > m.Header.HistoryLowerBound && lowerBound <= m.Header.Position.Revision && freedBytes > requiredBytes
+}
+
+// HasNextBase reports whether Rebase does nothing until Save has adopted its last result, and then deleted that root.
+func HasNextBase(store *disk.Store) bool {
+	_, found, _ := store.LoadRoot(nextBaseRootName) // A closed store has none.
+	return found
 }
 
 // loadNextBase returns the base that Rebase wrote for the checkpoint at root or an earlier one with the
@@ -103,7 +152,7 @@ func loadNextBase(store *disk.Store, root disk.Root) (*manifest, disk.Root, erro
 	if err != nil || !found {
 		return nil, disk.Root{}, err
 	}
-	if len(root.Chunks) == 0 || len(nextRoot.Chunks) == 0 || nextRoot.Chunks[0] != root.Chunks[0] {
+	if !isNextBaseOf(nextRoot, root) {
 		return nil, disk.Root{}, store.SaveRoot(nextBaseRootName, disk.Root{})
 	}
 	next, err := decodeManifest(store, nextRoot)
@@ -112,4 +161,8 @@ func loadNextBase(store *disk.Store, root disk.Root) (*manifest, disk.Root, erro
 	}
 	next.Chunks, nextRoot.Chunks = next.Chunks[1:], nextRoot.Chunks[1:]
 	return next, nextRoot, nil
+}
+
+func isNextBaseOf(nextRoot, root disk.Root) bool {
+	return len(root.Chunks) > 0 && len(nextRoot.Chunks) > 0 && nextRoot.Chunks[0] == root.Chunks[0]
 }
