@@ -6,10 +6,10 @@
 // # Every connection
 //
 // Until Accept arrives, the client sends only Ping. After Close, the client closes the connection, or the server does
-// after 5 s. A sender writes priority messages first, then other messages of one frame, then four fragments, and
-// repeats. Messages that are ready together share a write. A call holds slots of its method until the server ends it,
-// and a caller waits for slots until its context ends. A client refuses an oversized request itself, and keeps the
-// connection.
+// after 5 s. A sender writes priority messages of any size first, then other messages of one frame, then four
+// fragments, and repeats. Messages that are ready together share a write. A call holds slots of its method until the
+// server ends it, and a caller waits for slots until its context ends. A client refuses an oversized request itself,
+// and keeps the connection.
 //
 // Our v1 client marks its connection with HTTP/2 setting 0xf0c1, and the server then handles the stream directly. Any
 // other gRPC client or proxy gets the same service through the server of stock clients.

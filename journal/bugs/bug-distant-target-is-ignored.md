@@ -23,3 +23,5 @@ and programs for `f45320d` have none. An unbounded wait [was built and reverted]
 `TestKnownIssueStartIgnoresAClusterOver500MillisecondsAway` is expected to fail.
 
 A client with [a pinned keyspace](../keyspace-pin.md) refuses a source that holds another.
+
+The 2.1 s [have since become 1.6 s](bug-paused-target-delays-new-client.md).

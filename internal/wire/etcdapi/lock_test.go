@@ -294,3 +294,18 @@ func TestElectionIsObservedThroughProclaimAndResign(t *testing.T) {
 		requireEqual(t, "error", status.Convert(err).Message(), concurrency.ErrElectionNotLeader.Error())
 	}
 }
+
+func TestKnownIssueLockCancelledAtItsSuccessStaysHeld(t *testing.T) {
+	t.Parallel()
+	enqueueCount := new(atomic.Int64)
+	enqueueCount.Store(1)
+	f := serveService(t, lostEnqueueReply{startNode(t), enqueueCount, func(context.Context) error {
+		return context.Canceled
+	}}, newMember())
+	// The server answers only after its attempt to leave the queue.
+	_, err := v3lockpb.NewLockClient(connectRaw(t, f.Endpoints()[0])).Lock(f.ctx,
+		&v3lockpb.LockRequest{Name: []byte("name"), Lease: int64(f.grant(600))})
+	requireEqual(t, "failure", err != nil, true)
+	testsupport.ExpectFailure(t, "lock-service", f.get("name/", clientv3.WithPrefix()).Count == 1,
+		"the key of a cancelled call holds the lock")
+}

@@ -1,0 +1,33 @@
+# One connection may be many clients, and one address many servers
+
+Testers put an HTTP/2 proxy and a load balancer in front of the servers. [Unread streams blocked other clients](bugs/bug-unread-streams-block-proxied-clients.md) without end,
+and [clients stayed with a failed gateway](bugs/bug-gateway-fault-behind-one-address.md).
+
+## The streams of one account
+
+| Option | Verdict |
+|---|---|
+| A share for each stream | Not built: one client could multiply its share by 65,536. |
+| Count a waiter above the share as a shortage | Not built: that closes the proxy's connection, and a connection with other traffic never counts as stalled. |
+| Exempt unsent output from the share | Not built: a watch stream also holds its queued and its last update, which the HTTP/2 server does not see. |
+| Reset stalled streams | Kept. Alone it leaves every read of over 32 KiB behind a stream that reads slowly, for up to 32 s. |
+| Let reservations of up to 2 MiB pass a large one, within a second share | Kept. Alone it fails when many paused streams hold small amounts. |
+
+A stream is stalled by the same rule as an account: it has awaited its own window for 2 s, at a rate that needs over 32 s. It is reset only if its pool is short, or another stream may be waiting for the share.
+If all streams of a connection are stalled, nobody gains from a reset, and the connection is treated as before. The code is `INTERNAL_ERROR`:
+clientv3 resumes a watch after it and repeats no write, while `CANCEL` would end the watch and `REFUSED_STREAM` would repeat the write.
+
+**Still open.** A reply of over 2 MiB waits behind another stream's slow download of over 32 MiB, for up to 32 s. Any rule that admits it admits a second large holding for one client,
+and two replies of 512 MiB exceed the pool. `TestKnownIssueSlowStreamDelaysLargeRepliesOfItsConnection` shows it. Streams that stall one after another can each delay the others by 2.5 s.
+The slots of unary calls and their 64 MiB of requests also remain those of the connection.
+
+## One address, several servers
+
+| Option | Verdict |
+|---|---|
+| During a search, dial any address again | Not built: a gateway that is busy with a failed one's clients would get each handshake twice. |
+| Give the alias a turn in the search's order | Not built: behind a NAT the listed gateways are unreachable, and each of them doubles the backoff before that turn. |
+| A backoff of its own: 1, 1, 2 and 4 s | In the model, with a paused gateway that gets every dial for 2 s, a request waited 4.2 s. |
+| The same with 1, 1, 1, 2 and 4 s | Kept: at most 2 s beyond the health check, for all six faults. |
+
+The redials of a live gateway stop once another address has answered, so a client whose aliases are only DNS names adds few in an outage of the nodes.
