@@ -17,6 +17,9 @@ A stream is stalled by the same rule as an account: it has awaited its own windo
 If all streams of a connection are stalled, nobody gains from a reset, and the connection is treated as before. The code is `INTERNAL_ERROR`:
 clientv3 resumes a watch after it and repeats no write, while `CANCEL` would end the watch and `REFUSED_STREAM` would repeat the write.
 
+**A wrong first version** took the account's lowest holding since its last large addition for the large part. Small reservations that filled a share then counted as large,
+kept passing, and could starve a large waiter. Large additions and releases are now summed.
+
 **Still open.** A reply of over 2 MiB waits behind another stream's slow download of over 32 MiB, for up to 32 s. Any rule that admits it admits a second large holding for one client,
 and two replies of 512 MiB exceed the pool. `TestKnownIssueSlowStreamDelaysLargeRepliesOfItsConnection` shows it. Streams that stall one after another can each delay the others by 2.5 s.
 The slots of unary calls and their 64 MiB of requests also remain those of the connection.

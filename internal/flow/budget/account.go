@@ -35,7 +35,7 @@ type Account struct {
 	earlierHoldings [kindCount]earlierHolding
 	// streams is nil unless the connection has independent ones.
 	streams Streams
-	// largeHolding is the lowest value of pooled since the last addition of over maxSmallBytes.
+	// largeHolding is the part of pooled that changes of over maxSmallBytes have left.
 	largeHolding Limits
 }
 

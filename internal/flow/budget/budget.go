@@ -144,9 +144,10 @@ func (b *Budget) addBytes(a *Account, kind Kind, size int64) {
 	b.recordChange(a, kind, change)
 	b.used[kind] += change
 	a.pooled[kind] += change
-	if size > maxSmallBytes || a.pooled[kind] < a.largeHolding[kind] {
-		a.largeHolding[kind] = a.pooled[kind]
+	if max(size, -size) > maxSmallBytes {
+		a.largeHolding[kind] += change
 	}
+	a.largeHolding[kind] = min(max(a.largeHolding[kind], 0), a.pooled[kind])
 	switch {
 	case a.pooled == Limits{}:
 		delete(b.holders, a)

@@ -29,6 +29,7 @@ func TestSmallReservationsPassALargeOneWithinASecondShare(t *testing.T) {
 	a.Release(Replies, 100*mib)
 	last := startWait(a, maxSmallBytes)
 	a.Release(Replies, maxSmallBytes)
+	// Small reservations must not starve the large one that has waited.
 	requireGrants(t, []*waiter{waiters[1], last}, true, true)
 }
 

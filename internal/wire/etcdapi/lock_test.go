@@ -3,6 +3,7 @@ package etcdapi_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -303,9 +304,10 @@ func TestKnownIssueLockCancelledAtItsSuccessStaysHeld(t *testing.T) {
 		return context.Canceled
 	}}, newMember())
 	// The server answers only after its attempt to leave the queue.
-	_, err := v3lockpb.NewLockClient(connectRaw(t, f.Endpoints()[0])).Lock(f.ctx,
+	connection := connectRaw(t, strings.TrimPrefix(f.Endpoints()[0], "http://"))
+	_, err := v3lockpb.NewLockClient(connection).Lock(f.ctx,
 		&v3lockpb.LockRequest{Name: []byte("name"), Lease: int64(f.grant(600))})
-	requireEqual(t, "failure", err != nil, true)
+	requireEqual(t, "status code", status.Code(err), codes.Canceled)
 	testsupport.ExpectFailure(t, "lock-service", f.get("name/", clientv3.WithPrefix()).Count == 1,
 		"the key of a cancelled call holds the lock")
 }
