@@ -365,7 +365,9 @@ func (r *Router) chooseEndpoint(index int) (endpoint int, found bool) {
 // chooseSharedEndpoint returns an address that no topology has listed. It may be that of a load balancer, which gives
 // the next connection to another node.
 func (c *cluster) chooseSharedEndpoint() (id int, found bool) {
-	shared := c.endpoints.appendIDs(nil, func(e endpoint) bool { return !e.wasListed && slices.Contains(c.order, e.id) })
+	shared := c.endpoints.appendIDs(nil, func(e endpoint) bool {
+		return !e.wasListed && slices.Contains(c.order, e.id)
+	})
 	if len(shared) == 0 {
 		return 0, false
 	}

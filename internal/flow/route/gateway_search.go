@@ -95,7 +95,7 @@ func (r *Router) needsOtherPath() bool {
 		return true
 	}
 	if g.unservedAt.IsZero() {
-		// The nodes may be unreachable, so the search lasts until the watches have left a gateway that is shutting down.
+		// The nodes may be unreachable, so the search lasts until the watches have left a draining gateway.
 		return g.current != nil && g.current.state.ShouldLeave && r.active != nil && r.active.Gateway == g.current.id
 	}
 	// The watches must be attached again anyway, and a slow gateway may be why they lost their session.
@@ -245,7 +245,7 @@ func (r *Router) dialInSearch(endpoint int) {
 	r.dialGateway(endpoint)
 }
 
-// listSharedEndpoints returns the addresses that may lead to several gateways: the aliases, or else the only listed one.
+// listSharedEndpoints returns the addresses that may lead to several gateways: the aliases, or the only listed one.
 func (g *gatewayRoute) listSharedEndpoints() []int {
 	if g.aliasCount == 0 && g.currentCount == 1 {
 		return g.order[:1]

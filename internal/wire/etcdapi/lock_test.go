@@ -307,7 +307,7 @@ func TestKnownIssueLockCancelledAtItsSuccessStaysHeld(t *testing.T) {
 	connection := connectRaw(t, strings.TrimPrefix(f.Endpoints()[0], "http://"))
 	_, err := v3lockpb.NewLockClient(connection).Lock(f.ctx,
 		&v3lockpb.LockRequest{Name: []byte("name"), Lease: int64(f.grant(600))})
-	requireEqual(t, "status code", status.Code(err), codes.Canceled)
+	requireEqual(t, "failure after the enqueue", err != nil && enqueueCount.Load() == 2, true)
 	testsupport.ExpectFailure(t, "lock-service", f.get("name/", clientv3.WithPrefix()).Count == 1,
 		"the key of a cancelled call holds the lock")
 }

@@ -117,7 +117,8 @@ func TestLibrarySessionLeavesTheEtcdClientsOfItsConnection(t *testing.T) {
 	running.createWatch(&pb.WatchCreateRequest{Key: []byte("key")})
 	waitForCount(1)
 	testsupport.RequireNoError(t, stream.CloseSend())
-	for stream.RecvMsg(&wrapperspb.BytesValue{}) == nil {
+	for err := error(nil); err == nil; {
+		err = stream.RecvMsg(&wrapperspb.BytesValue{})
 	}
 	proxy.put("key", "value")
 	requireEqual(t, "event count", len(running.receiveResponse().Events), 1)

@@ -174,7 +174,8 @@ func TestEveryRefusalAdvancesTheNpmAttachQueue(t *testing.T) {
 		table.handleRequest(newCreateRequest(0), 7, false)
 		if r := table.responses; len(r) != 3 || !r[0].Created || !r[0].Canceled || !r[1].Created || r[1].Canceled ||
 			r[1].WatchId == r[2].WatchId {
-			t.Errorf("the responses to %v are %v, expected a refusal and two confirmations with distinct IDs", request, r)
+			t.Errorf("the responses to %v are %v, expected a refusal and two confirmations with distinct IDs",
+				request, r)
 		}
 	}
 }
