@@ -3,6 +3,7 @@ package state
 import (
 	"time"
 
+	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -35,6 +36,18 @@ func (m *Machine) checkLockDelay() error {
 		"the cluster has lost writes, and a lock may still have a holder from that history",
 		remaining.Round(time.Second/10))
 	err.RetryAfter = remaining
+	return err
+}
+
+// CheckLeasedPut keeps a plain put with a lease out of the log while the lock delay of a restore would not refuse it.
+// No replica records this answer, so it is one after which the library repeats the request. put may be nil.
+func (v *View) CheckLeasedPut(put *kv.PutRequest) error {
+	if put == nil || put.Lease == 0 || v.Control.LockDelayEnd == 0 || v.Control.LockDelayTTL == 0 ||
+		v.Control.GetFeatureVersion() >= version.Version5 {
+		return nil
+	}
+	err := kv.NewError(kv.CodeOverloaded, "no key may be put with a lease during the lock delay of a restore")
+	err.RetryAfter = time.Second
 	return err
 }
 

@@ -57,7 +57,10 @@ func (n *Node) runUpgrades(ctx context.Context) {
 			supportedRoundCount = 0
 		}
 		switch {
-		case current >= version.Current || !v.IsReady():
+		case !v.IsReady():
+			// Gateways connect only once a restore has given the cluster its keyspace.
+			supportedRoundCount = -int(versionHoldDuration / upgradeInterval)
+		case current >= version.Current:
 		case v.Control.IsOutdated() && !v.IsPrimary():
 		case v.Control.IsOutdated():
 			// Every process that this build talks to supports it.

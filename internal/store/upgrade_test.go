@@ -2,15 +2,18 @@ package store_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/backup"
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -86,4 +89,45 @@ func TestOlderGatewayOnAnyNodeHoldsTheVersionOfAMigration(t *testing.T) {
 	}
 	addGateways(-1, previous...)
 	testsupport.WaitUntil(t, testTimeout, "the version rises", func() bool { return getVersion() == version.Current })
+}
+
+// backUpAtVersion4 returns the backup of a cluster that an older gateway holds at that version.
+func backUpAtVersion4(t *testing.T) *backup.Archive {
+	original := startCluster(t, "site", codec.V2, true)
+	for _, node := range original.nodes {
+		node.OlderGatewayCount.Add(1)
+	}
+	testsupport.RequireNoError(t, original.nodes[0].InitializeAtVersion(original.newContext(), version.Version4))
+	defer original.stopAll()
+	return original.requireBackup()
+}
+
+func TestRestoredClusterGivesOlderGatewaysTimeToConnect(t *testing.T) {
+	t.Parallel()
+	archive, restored := backUpAtVersion4(t), startCluster(t, "site", codec.V2, true)
+	startedAt := time.Now()
+	restored.requireRestore(archive, backup.Options{})
+	restoredAt := time.Now()
+	testsupport.WaitUntil(t, testTimeout, "the version rises", func() bool {
+		return restored.nodes[0].GetView().Control.GetFeatureVersion() == version.Current
+	})
+	if delay := time.Since(startedAt); delay < 3*time.Second {
+		t.Errorf("the version rose %v after the restore's start and %v after its end, expected at least 3s", delay,
+			time.Since(restoredAt))
+	}
+}
+
+func TestRestoreAtVersion4AdmitsNoPlainPutWithALease(t *testing.T) {
+	t.Parallel()
+	archive, restored := backUpAtVersion4(t), startCluster(t, "site", codec.V2, true)
+	for _, node := range restored.nodes {
+		node.OlderGatewayCount.Add(1)
+	}
+	restored.requireRestore(archive, backup.Options{})
+	put := newPut("lock", "second holder")
+	put.Op.Put.Lease = restored.do(&kv.Request{Grant: &kv.GrantRequest{TTLSeconds: 60}}).Leases[0].ID
+	if _, err := restored.nodes[0].Do(restored.newContext(), put); !errors.Is(err, kv.ErrOverloaded) {
+		t.Errorf("error is %v, expected %v", err, kv.ErrOverloaded)
+	}
+	restored.do(newPut("key", "without a lease"))
 }

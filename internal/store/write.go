@@ -72,6 +72,9 @@ func (n *Node) raiseMinRevision(ctx context.Context, request *kv.Request) error 
 }
 
 func (n *Node) writeLocally(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
+	if err := v.CheckLeasedPut(request.Op.Put); err != nil {
+		return nil, err
+	}
 	command := n.newWriteCommand(v.View, request)
 	if isEtcdMigrationWrite(ctx, request) {
 		command.MaxDatabaseBytes = math.MaxInt64
