@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func TestOldStatusFencesOnlyAStandalonePrimaryBesideAnUnresponsiveCluster(t *testing.T) {
@@ -45,4 +47,19 @@ func TestEmptiedMinorityDoesNotPreventAFence(t *testing.T) {
 			t.Errorf("case %d: the fence is %+v, expected one: %t", index, fence, expected)
 		}
 	}
+}
+
+// The whole site has been reverted to before its migration, and the source answers before the target. These are also
+// the views of a source that was reverted alone, which must be fenced.
+func TestKnownIssueOldStatusFencesTheSourceOfARevertedSite(t *testing.T) {
+	newView := func(name kv.ClusterName, epoch replication.Epoch, age time.Duration) View {
+		control := replication.Control{
+			Phase: replication.PhaseReady, Configuration: replication.Configuration{Epoch: epoch, Primary: name},
+		}
+		return View{Nodes: []NodeView{
+			{Age: age, Status: &replication.Status{Cluster: name, Leader: "n1", Control: control}},
+		}}
+	}
+	fence := findFence(newView("new", 4, time.Minute), newView("old", 1, 0))
+	testsupport.ExpectFailure(t, "bug-reverted-site-is-fenced", fence != nil, "the site's only primary is fenced")
 }

@@ -7,3 +7,6 @@
 **Fix.** The status uses the record of the retire. Without one, it says that writes are lost, and that the override needs the plan with the source.
 
 **Test.** `core` TestStatusWithoutASourceDescribesALoss.
+
+The reproduction overwrote a cluster's files, which the nodes now detect as copies. It reverts them through hard links
+instead, and then fails on v0.3.0 and holds with the fix.

@@ -28,7 +28,7 @@ func (s *simulation) runStep(step core.Step, timeout time.Duration) bool {
 	s.submissionCount++
 	id := core.OperationID(fmt.Sprint(s.submissionCount))
 	s.appendEntry(core.Entry{Submission: &core.Submission{ID: id, Plan: simulatedPlan, Sites: []string{siteName},
-		Step: step}})
+		Step: step}, DefersPlan: true})
 	for deadline := s.now + timeout; s.now < deadline && s.ctx.Err() == nil; s.sleep(tickInterval) {
 		if progress, _ := s.log.Sites[siteName].FindProgress(id); progress.Outcome != core.OutcomeRunning {
 			s.logf("%v: %s %s: %s", s.now, step, progress.Outcome, progress.Message)

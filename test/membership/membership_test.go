@@ -110,7 +110,9 @@ func TestClusterGrowsAndThenMigrates(t *testing.T) {
 func TestEveryNodeIsReplaced(t *testing.T) {
 	runOnBothVersions(t, func(s *site) {
 		applications, leader := s.startLoad(), s.waitForVoters()
-		s.startServer("bridge", "bridge", "--plan", s.getPlanPath())
+		firstPlanPath := filepath.Join(s.directory, "first.yaml")
+		testsupport.RequireNoError(s.t, s.plan.Save(firstPlanPath))
+		s.startServer("bridge", "bridge", "--plan", firstPlanPath)
 		var direct *application
 		if source := s.plan.Sites[0].Source; source.Version == codec.V1 {
 			direct = s.startStockApplication("stock on nodes", source.Endpoints...)

@@ -65,7 +65,7 @@ func (o *orchestrator) submit(step core.Step) core.OperationID {
 	}
 	o.tracef("operator: %s", step)
 	var err error
-	o.state, err = o.state.Apply(core.Entry{Submission: &submission})
+	o.state, err = o.state.Apply(core.Entry{Submission: &submission, DefersPlan: true})
 	requireNoError(err, "submit a step")
 	return submission.ID
 }
