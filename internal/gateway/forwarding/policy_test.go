@@ -157,7 +157,8 @@ func TestRecordOfTheEarlierReleaseOpens(t *testing.T) {
 func TestNodeWithoutACopyFollowsTheRoutesOfTheSite(t *testing.T) {
 	newControl := func(phase replication.Phase, epoch replication.Epoch, home kv.ClusterName) *replication.Control {
 		return &replication.Control{
-			Phase: phase, Configuration: replication.Configuration{Epoch: epoch}, Routes: replication.NewRoutes(home, 1),
+			Phase: phase, Configuration: replication.Configuration{Epoch: epoch},
+			Routes: replication.NewRoutes(home, 1),
 		}
 	}
 	site := newControl(replication.PhaseReady, 4, "new")
