@@ -8,10 +8,16 @@ import (
 )
 
 func convertKeyValue(pair kv.KeyValue) *mvccpb.KeyValue {
-	return &mvccpb.KeyValue{
+	return setKeyValue(new(mvccpb.KeyValue), &pair)
+}
+
+// setKeyValue returns destination.
+func setKeyValue(destination *mvccpb.KeyValue, pair *kv.KeyValue) *mvccpb.KeyValue {
+	*destination = mvccpb.KeyValue{
 		Key: pair.Key, Value: pair.Value, Version: pair.Version, Lease: int64(pair.Lease),
 		CreateRevision: int64(pair.CreateRevision), ModRevision: int64(pair.ModRevision),
 	}
+	return destination
 }
 
 func convertPrevious(previous *kv.KeyValue) *mvccpb.KeyValue {
@@ -22,14 +28,27 @@ func convertPrevious(previous *kv.KeyValue) *mvccpb.KeyValue {
 }
 
 // EncodeEvent is the inverse of DecodeEvent.
-func EncodeEvent(event kv.Event) *mvccpb.Event {
-	converted := &mvccpb.Event{
-		Type: mvccpb.Event_PUT, Kv: convertKeyValue(event.KV), PrevKv: convertPrevious(event.Previous),
-	}
+func EncodeEvent(event kv.Event) *mvccpb.Event { return new(eventConverter).convertEvent(event) }
+
+// eventConverter converts one event after another into the same structs.
+type eventConverter struct {
+	event    mvccpb.Event
+	pair     mvccpb.KeyValue
+	previous *mvccpb.KeyValue
+}
+
+func (c *eventConverter) convertEvent(event kv.Event) *mvccpb.Event {
+	c.event = mvccpb.Event{Type: mvccpb.Event_PUT, Kv: setKeyValue(&c.pair, &event.KV)}
 	if event.Type == kv.EventDelete {
-		converted.Type = mvccpb.Event_DELETE
+		c.event.Type = mvccpb.Event_DELETE
 	}
-	return converted
+	if event.Previous != nil {
+		if c.previous == nil {
+			c.previous = new(mvccpb.KeyValue)
+		}
+		c.event.PrevKv = setKeyValue(c.previous, event.Previous)
+	}
+	return &c.event
 }
 
 func convertRangeResponse(header *pb.ResponseHeader, response *kv.RangeResponse) *pb.RangeResponse {

@@ -297,23 +297,29 @@ func (t *watchTable) addEvents(w *watch, events []kv.Event) {
 // setEvents stores over maxEventStructCount events in their encoded form, as unknown fields. Their structs would take
 // more memory than the events are charged.
 func (w *watch) setEvents(response *pb.WatchResponse, events []kv.Event) {
-	convertEvent := func(event kv.Event) *mvccpb.Event {
+	convertEvent := func(converter *eventConverter, event kv.Event) *mvccpb.Event {
 		if event.KV.ModRevision == w.compactionAtCreate {
 			event.Previous = nil
 		}
-		return EncodeEvent(event)
+		return converter.convertEvent(event)
 	}
 	if len(events) <= maxEventStructCount {
-		response.Events = convertSlice(events, convertEvent)
+		response.Events = convertSlice(events,
+			func(event kv.Event) *mvccpb.Event { return convertEvent(new(eventConverter), event) })
 		return
 	}
-	var parts [][]byte
-	for chunk := range slices.Chunk(events, maxEventStructCount) {
-		// Marshal fails only for a string, which no event has.
-		part, _ := proto.Marshal(&pb.WatchResponse{Events: convertSlice(chunk, convertEvent)})
-		parts = append(parts, part)
+	var converter eventConverter
+	single, size := &pb.WatchResponse{Events: make([]*mvccpb.Event, 1)}, 0
+	for _, event := range events {
+		single.Events[0] = convertEvent(&converter, event)
+		size += proto.Size(single)
 	}
-	response.ProtoReflect().SetUnknown(slices.Concat(parts...))
+	encoded := make([]byte, 0, size)
+	for _, event := range events {
+		single.Events[0] = convertEvent(&converter, event)
+		encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, single) // Only a string can fail.
+	}
+	response.ProtoReflect().SetUnknown(encoded)
 }
 
 // splitNodeResponse returns how many of events the next response to the npm package holds, and its header revision.
@@ -331,9 +337,9 @@ func splitNodeResponse(events []kv.Event) (count int, revision kv.Revision) {
 // countFragmentEvents returns how many of events fit in maxBytes, and at least 1.
 func countFragmentEvents(events []kv.Event, maxBytes int) int {
 	const maxTagAndLengthBytes = 5
-	size := 0
+	size, converter := 0, new(eventConverter)
 	for i, event := range events {
-		size += proto.Size(EncodeEvent(event)) + maxTagAndLengthBytes
+		size += proto.Size(converter.convertEvent(event)) + maxTagAndLengthBytes
 		if size > maxBytes && i > 0 {
 			return i
 		}
