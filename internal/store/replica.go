@@ -28,9 +28,12 @@ func (r *replica) Apply(index uint64, encodedCommands [][]byte) error {
 	before := previous.Control
 	n.compactor.recordHolds(commands)
 	n.recordVersionHolds(commands, before.GetFeatureVersion())
-	n.bulk.beginEntry(time.Now())
+	startedAt, progress := time.Now(), previous.Keys.GetBulkProgress()
+	n.bulk.beginEntry(startedAt)
 	results, err := n.applyCommands(index, commands)
-	n.bulk.endEntry(time.Now())
+	endedAt := time.Now()
+	n.bulk.endEntry(endedAt)
+	n.recordSlowApply(commands, previous.Keys.GetBulkProgress()-progress, endedAt.Sub(startedAt))
 	if err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/flow/admission"
@@ -118,6 +119,23 @@ func (n *Node) finishWrites(permit writePermit, replySize int, isAbandoned bool)
 		n.endedWrites.addPermit(writePermit{applyLockID: permit.applyLockID})
 	}
 	n.admission.Release(permit.slots, replySize)
+}
+
+// recordSlowApply tells admission how much of an entry's duration went into examining or copying many keys. progress
+// is the rise of mvcc.Store.GetBulkProgress.
+func (n *Node) recordSlowApply(commands []state.Command, progress uint64, duration time.Duration) {
+	// A small write takes fewer than freeStepCount steps, and a step up to maxStepTime on a busy machine.
+	const freeStepCount, maxStepTime = 16, 4 * time.Microsecond
+	stepCount := (int(progress) - 1) * mvcc.StepsPerProgress
+	for index := 0; index < len(commands) && stepCount > 0; index++ {
+		stepCount -= freeStepCount * max(1, len(commands[index].Writes))
+		if mirror := commands[index].Mirror; mirror != nil {
+			stepCount -= freeStepCount * len(mirror.Changes)
+		}
+	}
+	if stepCount > 0 {
+		n.admission.RecordSlowApply(min(duration, maxStepTime*time.Duration(stepCount)))
+	}
 }
 
 // runWriteReleases frees the slots of abandoned writes, and releases the apply lock. A node's proposals keep their

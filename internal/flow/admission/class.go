@@ -37,7 +37,7 @@ const (
 	applyTimePerCost = 10 * time.Microsecond
 	// A Write takes at most maxFastApplyTime, and a SlowWrite at most maxSlowApplyTime.
 	maxFastApplyTime = 40 * time.Microsecond
-	maxSlowApplyTime = 40 * time.Millisecond
+	maxSlowApplyTime = 20 * time.Millisecond
 	slowSlotCount    = Cost(maxSlowApplyTime / applyTimePerCost)
 )
 
@@ -80,6 +80,8 @@ func GetReadClass(request *kv.Request, isForwarded bool) Class {
 
 // IsExclusive reports whether a node runs only one request of c at a time.
 func (c Class) IsExclusive() bool { return c == ExclusiveWrite || c == ForwardedExclusiveWrite }
+
+func (c Class) isSlow() bool { return c.isWrite() && c != Write && c != ForwardedWrite }
 
 func (c Class) isWrite() bool { return c == Write || c >= SlowWrite && c <= ForwardedExclusiveWrite }
 

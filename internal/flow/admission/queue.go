@@ -196,6 +196,13 @@ func (q *Queue) SetLinkRoundTrip(roundTrip time.Duration) {
 	q.scheduler.SetLinkRoundTrip(roundTrip)
 }
 
+// RecordSlowApply is Scheduler.RecordSlowApply.
+func (q *Queue) RecordSlowApply(duration time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.scheduler.RecordSlowApply(duration)
+}
+
 // GetLoad returns the load of one group.
 func (q *Queue) GetLoad(group string) GroupLoad {
 	q.mutex.Lock()

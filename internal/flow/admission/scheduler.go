@@ -77,6 +77,8 @@ type flow[T any] struct {
 	// runningCost is that of the started tickets. finishedCost is that of the tickets that
 	// have finished since the last Sweep, and previousCost that of the interval before.
 	runningCost, finishedCost, previousCost Cost
+	// recentCost is that of the started tickets, and decays at each Sweep.
+	recentCost Cost
 	// admittedDelay is the longest wait of the tickets that were admitted since the last Sweep.
 	admittedDelay time.Duration
 	// isBacklogged is true while the flow is in its class's heap, at heapIndex.
@@ -142,6 +144,8 @@ type Scheduler[T any] struct {
 	linkWindowCount Cost
 	// localDelay is the result of GetLocalDelay.
 	localDelay time.Duration
+	// applyDebt is what RecordSlowApply has added, less the time that has passed.
+	applyDebt time.Duration
 }
 
 // SetLinkRoundTrip sets the time for which a read holds its slot, without any queueing, to ask the other cluster.
@@ -238,6 +242,9 @@ func (s *Scheduler[T]) hasToken(f *flow[T]) bool {
 }
 
 func (s *Scheduler[T]) hasRoom(f *flow[T]) bool {
+	if s.isThrottled(f) {
+		return false
+	}
 	slotCount, sweepCount := s.getLimits(f.class)
 	share := slotCount / min(2*max(s.usedGroupCount, 1), minSlotDivisor)
 	return f.runningCost < max(share, sweepCount*max(f.previousCost, f.finishedCost))
@@ -259,6 +266,7 @@ func (s *Scheduler[T]) updateBacklog(f *flow[T]) {
 func (s *Scheduler[T]) startTicket(ticket *Ticket[T]) {
 	s.usedSlots[ticket.flow.class] += ticket.cost
 	ticket.flow.runningCost += ticket.cost
+	ticket.flow.recentCost += ticket.cost
 	s.chargeFlow(ticket.flow, ticket.cost)
 }
 
@@ -359,7 +367,7 @@ func (s *Scheduler[T]) Shed(ticket *Ticket[T]) {
 // Sweep removes and returns the tickets to shed, and measures each group's QueueDelay.
 // fairDelay is the shortest of those among the groups in use: what a group within its share waits.
 func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.Duration) {
-	s.usedGroupCount, s.localDelay = 0, 0
+	s.usedGroupCount, s.localDelay, s.applyDebt = 0, 0, max(0, s.applyDebt-SweepInterval)
 	for name, g := range s.groups {
 		var localDelay time.Duration
 		var waitingCounts [KindCount]int64
@@ -405,6 +413,7 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 		for class := range g.flows {
 			f := &g.flows[class]
 			f.previousCost, f.finishedCost = f.finishedCost, 0
+			f.recentCost -= f.recentCost / recentCostSweepCount
 			s.updateBacklog(f)
 		}
 	}

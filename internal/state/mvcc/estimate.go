@@ -13,23 +13,25 @@ const (
 	lookupTime   = 500 * time.Nanosecond
 	putTime      = 2 * time.Microsecond
 	deleteTime   = 1200 * time.Nanosecond
-	scanTime     = 125 * time.Nanosecond
+	scanTime     = 300 * time.Nanosecond
 	returnTime   = 400 * time.Nanosecond
-	kibibyteTime = 400 * time.Nanosecond
+	kibibyteTime = 2 * time.Microsecond
+	// The bytes that a reply only might have count as 1/unlikelyByteDivisor.
+	unlikelyByteDivisor = 5
 	// rangeTime allows for the keys that the writes in progress add to a range after its estimate.
 	rangeTime = 100 * time.Microsecond
 
 	// maxSampleCount bounds the keys of one op that an estimate visits for their sizes.
 	maxSampleCount = 256
 	// A reply that cannot exceed maxUnmeasuredBytes is not worth a visit.
-	maxUnmeasuredBytes = 16 << 10
+	maxUnmeasuredBytes = 4 << 10
 	// One of leaseSampleDivisor leased keys is counted.
 	leaseSampleDivisor = 32
 )
 
 // Estimate predicts the work of a write from this replica's current keys. It affects no result.
 type Estimate struct {
-	// ApplyTime is for how long the write delays all later ones. It errs on the high side.
+	// ApplyTime is for how long the write delays all later ones. It assumes that no compare ends early.
 	ApplyTime time.Duration
 	// ReplyBytes is the likely kv.OpResult.GetSize, if the branches with the largest replies run.
 	ReplyBytes int64
@@ -59,10 +61,11 @@ func (s *Store) EstimateWrite(op *kv.Op) Estimate {
 	defer s.beginRead().endRead()
 	e := estimator{store: s, maxRecordBytes: s.maxRecordBytes.Load()}
 	total := e.estimateOp(op)
+	replyBytes := min(total.replyBytes, kv.MaxWriteReplyBytes)
 	return Estimate{
 		ApplyTime: total.duration + scanTime*time.Duration(min(total.scanCount, kv.MaxWriteScanCount)) +
-			getCopyTime(min(total.maxReplyBytes, kv.MaxWriteReplyBytes)),
-		ReplyBytes: min(total.replyBytes, kv.MaxWriteReplyBytes),
+			getCopyTime(max(replyBytes, min(total.maxReplyBytes, kv.MaxWriteReplyBytes)/unlikelyByteDivisor)),
+		ReplyBytes: replyBytes,
 	}
 }
 
