@@ -106,6 +106,7 @@ func serveNode(ctx context.Context, options nodeOptions) error {
 		return err
 	}
 	gcpace.UseHugePages(nodeHeapBytes)
+	gcpace.LimitMemory(options.space.MemoryBytes)
 	logger := newServerLogger().With("cluster", options.cluster, "node", options.name)
 	policy, credentials := options.policy, options.policy.Credentials
 	if err := cmp.Or(policy.CheckAddress(options.listen),

@@ -20,13 +20,18 @@ const BackupFeatureVersion = version.Version4
 // eventsPerPause is about a millisecond of work, or a few with large values.
 const eventsPerPause = 256
 
+// GetBackupLowerBound returns the oldest revision that WriteBackup reads.
+func (i *Image) GetBackupLowerBound() kv.Revision {
+	return max(i.Header.HistoryLowerBound, i.Header.Compaction-1)
+}
+
 // WriteBackup writes the image to output as an etcd snapshot, without the recorded replies. It completes the Header
 // of metadata. It returns an error of pause, which it calls between short pieces of work.
 func (i *Image) WriteBackup(output io.Writer, metadata replication.BackupMetadata, pause func() error) error {
 	metadata.Header, metadata.FeatureVersion = i.Header, i.Header.Control.FeatureVersion
 	header := &metadata.Header
 	header.Control.FeatureVersion = min(header.Control.FeatureVersion, BackupFeatureVersion)
-	header.HistoryLowerBound = max(header.HistoryLowerBound, header.Compaction-1)
+	header.HistoryLowerBound = i.GetBackupLowerBound()
 	base, err := i.keys.ListVersions(header.HistoryLowerBound, pause)
 	if err != nil {
 		return err

@@ -87,8 +87,8 @@ func (m *Machine) captureAt(lowerBound kv.Revision) (*Image, error) {
 // Release lets the machine trim the history that the image needs. It is idempotent.
 func (i *Image) Release() { i.releasePin() }
 
-// ReleaseThrough lets the machine trim the history up to revision. Only the later history and the sections after it
-// remain readable. It must not run concurrently with Release.
+// ReleaseThrough lets the machine trim the history up to revision. SectionBase and that history are then unreadable.
+// It must not run concurrently with Release.
 func (i *Image) ReleaseThrough(revision kv.Revision) error {
 	release, err := i.keys.Pin(revision)
 	if err != nil {

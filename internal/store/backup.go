@@ -156,7 +156,10 @@ func (n *Node) writeBackup(ctx context.Context, cancel context.CancelCauseFunc, 
 		return err
 	}
 	defer image.Release()
-	defer n.space.readers.register(image.Header.HistoryLowerBound, cancel)()
+	if err := image.ReleaseThrough(image.GetBackupLowerBound()); err != nil {
+		return err
+	}
+	defer n.space.readers.register(image.GetBackupLowerBound(), cancel)()
 	pace := &backupPace{ctx: ctx, output: output, getShare: n.getCopyShare, sliceStart: time.Now()}
 	buffered := bufio.NewWriterSize(pace, replication.PageBytes)
 	// A restore adds the backup's age to its revision, so one wrong clock must not date it.
