@@ -49,7 +49,11 @@ func newService(site siteUpstream, logger *slog.Logger) *service {
 }
 
 // Open implements kv.Service.
-func (s *service) Open(kv.Hello) (kv.Session, error) { return newSession(s.history), nil }
+func (s *service) Open(hello kv.Hello) (kv.Session, error) {
+	opened := newSession(s.history)
+	opened.SetGroup(hello.Group)
+	return opened, nil
+}
 
 // Do implements kv.Service.
 func (s *service) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
