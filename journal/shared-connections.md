@@ -13,12 +13,13 @@ and [clients stayed with a failed gateway](bugs/bug-gateway-fault-behind-one-add
 | Reset stalled streams | Kept. Alone it leaves every read of over 32 KiB behind a stream that reads slowly, for up to 32 s. |
 | Let reservations of up to 2 MiB pass a large one, within a second share | Kept. Alone it fails when many paused streams hold small amounts. |
 
-A stream is stalled by the same rule as an account: it has awaited its own window for 2 s, at a rate that needs over 32 s. It is reset only if its pool is short, or another stream may be waiting for the share.
+A stream is stalled by the same rule as an account: it has awaited its own window for 2 s, at a rate that needs over 32 s. It is reset only if its pool is short, or another stream that holds nothing has waited over 1 s for the share.
 If all streams of a connection are stalled, nobody gains from a reset, and the connection is treated as before. The code is `INTERNAL_ERROR`:
 clientv3 resumes a watch after it and repeats no write, while `CANCEL` would end the watch and `REFUSED_STREAM` would repeat the write.
 
 **A wrong first version** took the account's lowest holding since its last large addition for the large part. Small reservations that filled a share then counted as large,
-kept passing, and could starve a large waiter. Large additions and releases are now summed.
+kept passing, and could starve a large waiter. Large additions and releases are now summed. It also reset streams whenever any of them waited for the share,
+although each waited only for its own reader; `TestSlowStreamDelaysNoOther` then lost streams that it reads in turn.
 
 **Still open.** A reply of over 2 MiB waits behind another stream's slow download of over 32 MiB, for up to 32 s. Any rule that admits it admits a second large holding for one client,
 and two replies of 512 MiB exceed the pool. `TestKnownIssueSlowStreamDelaysLargeRepliesOfItsConnection` shows it. Streams that stall one after another can each delay the others by 2.5 s.

@@ -103,9 +103,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 			return slices.ContainsFunc(tracker.getTopology().Gateways, func(g kv.Server) bool { return g.IsDedicated })
 		},
 		ListAddedURLs: func() []string {
-			// A topology without this gateway may be older than its plan.
+			// A topology without this gateway may be older than its plan, if it has one.
 			addresses := tracker.getTopology().ListGatewayAddresses()
-			if slices.Contains(addresses, config.Own.Address) {
+			if slices.Contains(addresses, config.Own.Address) || len(site.ListGateways()) == 0 {
 				return append(security.ListURLs(listener, addresses...), listVoterURLs()...)
 			}
 			return listVoterURLs()

@@ -50,6 +50,9 @@ type waiter struct {
 	// element is nil once the wait has ended.
 	element   *list.Element
 	isGranted bool
+	// buffer is nil for a call's reservation. starvedCheckCount counts the latest checks at which isStarved was true.
+	buffer            *Buffer
+	starvedCheckCount int
 }
 
 // OpenAccount returns the account of a new connection. If the budget closes
@@ -116,13 +119,17 @@ func (a *Account) Reserve(ctx context.Context, kind Kind, size int64) error {
 
 // startWait calls onEnd on another goroutine when the reservation is granted or the account is closed.
 func (a *Account) startWait(kind Kind, size int64, onEnd func()) *waiter {
-	b := a.budget
+	return a.addWaiter(&waiter{account: a, kind: kind, size: size, onEnd: onEnd})
+}
+
+func (a *Account) addWaiter(w *waiter) *waiter {
+	b, kind := a.budget, w.kind
 	b.mutex.Lock()
 	defer b.unlock()
 	b.lastTicket++
-	w := &waiter{account: a, kind: kind, size: size, ticket: b.lastTicket, onEnd: onEnd}
+	w.ticket = b.lastTicket
 	if a.isClosed {
-		b.callbacks = append(b.callbacks, onEnd)
+		b.callbacks = append(b.callbacks, w.onEnd)
 		return w
 	}
 	w.element = a.waiters[kind].PushBack(w)

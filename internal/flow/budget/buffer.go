@@ -1,6 +1,9 @@
 package budget
 
-import "sync"
+import (
+	"sync"
+	"sync/atomic"
+)
 
 // maxExcessBytes is by how much an addition may exceed the reservation that a Buffer was granted.
 const maxExcessBytes = 2 << 20
@@ -17,6 +20,8 @@ type Session interface {
 type Buffer struct {
 	account *Account
 	onRoom  func()
+	// hasEvents is true while queuedBytes or flushedBytes is positive.
+	hasEvents atomic.Bool
 
 	mutex sync.Mutex
 	// queuedBytes were added since the last Flush, and flushedBytes before it.
@@ -47,7 +52,7 @@ func (b *Buffer) TryAdd(size int) bool {
 	case b.grantedBytes == 0 && b.account.TryReserve(Updates, addedBytes):
 	case b.grantedBytes == 0 || addedBytes > b.grantedBytes+maxExcessBytes:
 		b.releaseGrant()
-		b.waiter = b.account.startWait(Updates, addedBytes, b.endWait)
+		b.startWait(addedBytes)
 		return false
 	case addedBytes < b.grantedBytes/2:
 		// This is not the addition that waited, which would starve if each smaller one could use up its grant.
@@ -56,7 +61,9 @@ func (b *Buffer) TryAdd(size int) bool {
 		b.account.Charge(Updates, addedBytes-b.grantedBytes)
 		b.grantedBytes = 0
 	}
-	b.queuedBytes += addedBytes
+	if b.queuedBytes += addedBytes; !b.hasEvents.Load() {
+		b.hasEvents.Store(true)
+	}
 	return true
 }
 
@@ -72,7 +79,7 @@ func (b *Buffer) TryPrepare(size int) bool {
 		if b.account.TryReserve(Updates, int64(size)) {
 			b.grantedBytes = int64(size)
 		} else {
-			b.waiter = b.account.startWait(Updates, int64(size), b.endWait)
+			b.startWait(int64(size))
 		}
 	}
 	return b.waiter == nil
@@ -86,6 +93,10 @@ func (b *Buffer) IsWaiting() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.waiter != nil
+}
+
+func (b *Buffer) startWait(size int64) {
+	b.waiter = b.account.addWaiter(&waiter{account: b.account, kind: Updates, size: size, onEnd: b.endWait, buffer: b})
 }
 
 // endWait may be that of an earlier waiter. It leaves the buffer waiting for good if the account is closed.
@@ -111,6 +122,7 @@ func (b *Buffer) Flush(hasBacklog bool) {
 	defer b.mutex.Unlock()
 	b.account.Release(Updates, b.flushedBytes)
 	b.flushedBytes, b.queuedBytes = b.queuedBytes, 0
+	b.hasEvents.Store(b.flushedBytes > 0)
 	if hasBacklog {
 		return
 	}

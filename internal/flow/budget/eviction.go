@@ -55,7 +55,7 @@ func (b *Budget) checkProgress() {
 		}
 		isStalled := causesShortage && a.progress.isStalled(heldBytes)
 		if streams := a.streams; streams != nil && (causesShortage || heldBytes > a.pooled[Requests]) {
-			shouldReset := causesShortage || b.delaysOwnStreams(a)
+			shouldReset := b.checkStarvation(a) || causesShortage
 			b.callbacks = append(b.callbacks, func() { b.checkStreams(a, streams, shouldReset, isStalled) })
 		} else if isStalled {
 			stalled = append(stalled, a)

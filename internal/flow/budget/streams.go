@@ -3,8 +3,12 @@ package budget
 // The streams of an HTTP/2 connection share its account, although behind a proxy each may be that of another client.
 // A share for each stream would let one client multiply its own. See journal/shared-connections.md.
 
-// maxSmallBytes is the size up to which a reservation may pass a larger one that has filled its account's share.
-const maxSmallBytes = 2 << 20
+const (
+	// maxSmallBytes is the size up to which a reservation may pass a larger one that has filled its account's share.
+	maxSmallBytes = 2 << 20
+	// maxStarvedCheckCount leaves a stream at least 1 s in which its own last output may make room.
+	maxStarvedCheckCount = 3
+)
 
 // Streams is a connection whose streams are read independently.
 type Streams interface {
@@ -57,11 +61,24 @@ func (b *Budget) checkStreams(a *Account, streams Streams, shouldReset, isStalle
 
 // The remaining methods need b.mutex.
 
-// delaysOwnStreams reports whether a stream of a waits for the share, which others may hold. A call has no output
-// before its reservation, but a Buffer also waits for the events of its own stream.
-func (b *Budget) delaysOwnStreams(a *Account) bool {
-	return a.waiters[Replies].Len() > 0 && !b.isWithinShare(a, Replies) ||
-		a.waiters[Updates].Len() > 0 && !b.isWithinShare(a, Updates) && a.bufferCount.Load() > 1
+// checkStarvation reports whether a stream of a has long waited for the share that its other streams hold.
+func (b *Budget) checkStarvation(a *Account) (hasStarvedStream bool) {
+	for _, kind := range [...]Kind{Replies, Updates} {
+		for element := a.waiters[kind].Front(); element != nil; element = element.Next() {
+			w := element.Value.(*waiter)
+			if w.starvedCheckCount++; !b.isStarved(w) {
+				w.starvedCheckCount = 0
+			}
+			hasStarvedStream = hasStarvedStream || w.starvedCheckCount >= maxStarvedCheckCount
+		}
+	}
+	return hasStarvedStream
+}
+
+// isStarved is false for a Buffer that may be waiting for the reader of its own stream. A call has no output yet.
+func (b *Budget) isStarved(w *waiter) bool {
+	return !b.isWithinShare(w.account, w.kind) &&
+		(w.buffer == nil || !w.buffer.hasEvents.Load() && w.account.bufferCount.Load() > 1)
 }
 
 // mayPassLargeHolding reports whether a reservation may use the second share that small ones have while large ones

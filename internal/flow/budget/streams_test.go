@@ -45,3 +45,27 @@ func TestKnownIssueSlowStreamDelaysLargeRepliesOfItsConnection(t *testing.T) {
 	testsupport.ExpectFailure(t, "shared-connections", !waiting.hasGrant(),
 		"a reply of 16 MiB waits for over 2 s behind another stream's slow download")
 }
+
+func TestBufferIsStarvedOnlyWithoutEventsOfItsOwn(t *testing.T) {
+	b := newTestBudget()
+	a := openStreamAccount(b)
+	paused, reading := a.NewBuffer(func() {}), a.NewBuffer(func() {})
+	fillShare := func(buffer *Buffer) (addedCount int) {
+		for buffer.TryAdd(mib) {
+			addedCount++
+		}
+		return addedCount
+	}
+	checkStarvation := func() (hasStarvedStream bool) {
+		for range maxStarvedCheckCount {
+			hasStarvedStream = b.checkStarvation(a)
+		}
+		return hasStarvedStream
+	}
+	if fillShare(paused) == 0 || checkStarvation() {
+		t.Fatal("a buffer that has filled the share itself counts as starved")
+	}
+	if fillShare(reading) != 0 || !checkStarvation() {
+		t.Fatal("an empty buffer that waits for another's events does not count as starved")
+	}
+}
