@@ -24,8 +24,6 @@ import (
 const (
 	// progressRetryInterval is how often an unanswered progress request asks the session again.
 	progressRetryInterval = 10 * time.Millisecond
-	// shedRetryDelay separates two reads of the revision while the admission queue sheds them.
-	shedRetryDelay = 250 * time.Millisecond
 )
 
 // resolvedRequest is a watch request and the store's revision after it arrived.
@@ -139,7 +137,7 @@ func (w *watchStream) receiveRequests(ctx context.Context, fail context.CancelCa
 		if create != nil && !reusesHead {
 			// The read is linearizable because a client may resume after the answer's revision.
 			if resolved.head, err = w.readRevision(ctx); err != nil {
-				return convertError(err)
+				return err
 			}
 		}
 		countBefore := resumed.watchCount
@@ -171,25 +169,22 @@ func (w *watchStream) resolveProgressRequests(
 		}
 		head, err := w.readRevision(ctx)
 		if err != nil || !requests.pushRequest(ctx, resolvedRequest{request: request, head: head}) {
-			return convertError(err)
+			return err
 		}
 	}
 }
 
 // readRevision repeats a read that is shed, because that error would make clientv3 end every watch of the stream.
-func (w *watchStream) readRevision(ctx context.Context) (kv.Revision, error) {
-	for {
+func (w *watchStream) readRevision(ctx context.Context) (revision kv.Revision, err error) {
+	err = etcdconn.RepeatWhileShed(ctx, func() error {
 		response, err := w.server.service.Do(ctx,
 			&kv.Request{GetRevision: &kv.RevisionRequest{}, Group: w.call.GetGroup()})
-		switch {
-		case err == nil:
-			return response.Revision, nil
-		case !errors.Is(convertError(err), rpctypes.ErrGRPCRequestTooManyRequests):
-			return 0, err
-		case !wakeup.Sleep(ctx, shedRetryDelay):
-			return 0, ctx.Err()
+		if err == nil {
+			revision = response.Revision
 		}
-	}
+		return convertError(err)
+	})
+	return revision, err
 }
 
 // readCompaction returns the compaction revision if it is after revision. It returns 0 otherwise, or if the read fails.

@@ -21,6 +21,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/zorvanne/cutover/internal/wire/etcdconn"
 	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 )
 
@@ -35,7 +36,18 @@ var (
 	keys    = pb.NewKVClient(grpcserver.LocalClient{})
 	leases  = pb.NewLeaseClient(grpcserver.LocalClient{})
 	watches = pb.NewWatchClient(grpcserver.LocalClient{})
+	// The requests that follow a contender's put are repeated. "too many requests" would tell its client that the call
+	// has had no effect, although the key may become the holder.
+	repeatingKeys   = pb.NewKVClient(repeatingClient{})
+	repeatingLeases = pb.NewLeaseClient(repeatingClient{})
 )
+
+// repeatingClient repeats each unary call that is shed.
+type repeatingClient struct{ grpcserver.LocalClient }
+
+func (c repeatingClient) Invoke(ctx context.Context, name string, request, reply any, _ ...grpc.CallOption) error {
+	return etcdconn.RepeatWhileShed(ctx, func() error { return c.LocalClient.Invoke(ctx, name, request, reply) })
+}
 
 // Register adds the Lock and Election services to a grpcserver.Server.
 func Register(registrar grpc.ServiceRegistrar) {
@@ -149,7 +161,7 @@ func (c *contender) waitForPredecessors(ctx context.Context) (*pb.ResponseHeader
 	predecessor := c.selectHolder()
 	predecessor.SortOrder, predecessor.MaxCreateRevision = pb.RangeRequest_DESCEND, c.createRevision-1
 	for {
-		response, err := keys.Txn(ctx, c.newTxn(newRangeOp(predecessor)))
+		response, err := repeatingKeys.Txn(ctx, c.newTxn(newRangeOp(predecessor)))
 		if err != nil {
 			return nil, err
 		}
@@ -172,7 +184,7 @@ func (c *contender) waitForPredecessors(ctx context.Context) (*pb.ResponseHeader
 
 // explainDeletion returns the error of a call whose key has been deleted.
 func (c *contender) explainDeletion(ctx context.Context) error {
-	lease, err := leases.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: c.lease})
+	lease, err := repeatingLeases.LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: c.lease})
 	switch {
 	case err != nil:
 		return err
@@ -190,7 +202,7 @@ func (c *contender) leaveQueue(ctx context.Context) {
 	if c.createRevision == 0 {
 		// The outcome of enqueue may be unknown. A read could pass it, so this one has a delete that never runs, and
 		// follows it through the log.
-		response, err := keys.Txn(ctx, &pb.TxnRequest{
+		response, err := repeatingKeys.Txn(ctx, &pb.TxnRequest{
 			Compare: []*pb.Compare{compareCreateRevision(c.key, nil, pb.Compare_LESS, 0)},
 			Success: []*pb.RequestOp{c.newDeleteOp()},
 			Failure: []*pb.RequestOp{newRangeOp(&pb.RangeRequest{Key: c.key, KeysOnly: true})},
@@ -209,7 +221,8 @@ func (c *contender) leaveQueue(ctx context.Context) {
 		Failure: []*pb.RequestOp{c.newDeleteOp()},
 	}
 	// After a failure the key stays until its lease ends, as in etcd.
-	_, _ = keys.Txn(ctx, c.newTxn(&pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: unlessHolder}}))
+	_, _ = repeatingKeys.Txn(ctx,
+		c.newTxn(&pb.RequestOp{Request: &pb.RequestOp_RequestTxn{RequestTxn: unlessHolder}}))
 }
 
 // followEvents passes the events of requests to visit. It returns nil once that returns false, or a watch is compacted.

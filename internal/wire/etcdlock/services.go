@@ -51,7 +51,7 @@ func (s electionServer) Campaign(ctx context.Context, request *v3electionpb.Camp
 	defer grpcserver.ReleaseSlot(ctx)()
 	leader, storedValue, header, err := acquire(ctx, s.calls, request.Name, request.Lease, request.Value)
 	if err == nil && !bytes.Equal(storedValue, request.Value) {
-		header, err = leader.proclaimValue(ctx, request.Value)
+		header, err = leader.proclaimValue(ctx, repeatingKeys, request.Value)
 	}
 	if err != nil {
 		return nil, err
@@ -67,14 +67,14 @@ func convertLeaderKey(leader *v3electionpb.LeaderKey) (*contender, error) {
 	return &contender{key: leader.Key, lease: leader.Lease, createRevision: leader.Rev}, nil
 }
 
-func (c *contender) proclaimValue(ctx context.Context, value []byte) (*pb.ResponseHeader, error) {
+func (c *contender) proclaimValue(ctx context.Context, client pb.KVClient, value []byte) (*pb.ResponseHeader, error) {
 	// A key that does not exist has create revision 0.
 	if c.createRevision == 0 {
 		return nil, concurrency.ErrElectionNotLeader
 	}
 	put := c.newPutOp(value)
 	put.GetRequestPut().IgnoreLease = c.lease == 0
-	response, err := keys.Txn(ctx, c.newTxn(put))
+	response, err := client.Txn(ctx, c.newTxn(put))
 	if err == nil && !response.Succeeded {
 		err = concurrency.ErrElectionNotLeader
 	}
@@ -88,7 +88,7 @@ func (electionServer) Proclaim(ctx context.Context, request *v3electionpb.Procla
 	if err != nil {
 		return nil, err
 	}
-	header, err := leader.proclaimValue(ctx, request.Value)
+	header, err := leader.proclaimValue(ctx, keys, request.Value)
 	return &v3electionpb.ProclaimResponse{Header: header}, err
 }
 
