@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -63,20 +62,18 @@ func TestWritesThatWaitForAFormerPrimaryEndAndFreeTheirSlots(t *testing.T) {
 	s.seedTarget()
 	s.startBridge()
 	s.handOver()
-	var stalledCount atomic.Int64
+	var stalledCount, endedCount atomic.Int64
 	client := s.startGatewayServer(func(side protocol.Side, _ *pb.TxnRequest) bool {
 		return side == protocol.Target && stalledCount.Add(1) > 0
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), waitTimeout)
-	defer cancel()
-	var writers sync.WaitGroup
-	for range slotCount {
-		writers.Go(func() { _, _ = client.Put(ctx, "key", "stalled") })
-	}
+	s.startTasks(slotCount, func(ctx context.Context, _ int) {
+		_, _ = client.Put(ctx, "key", "stalled")
+		endedCount.Add(1)
+	})
 	testsupport.WaitUntil(t, waitTimeout, "every slot is used", func() bool { return stalledCount.Load() == slotCount })
 	s.runTransition(replication.ForcedRollback, protocol.Source, replication.ModeAsync)
-	writers.Wait()
-	_, err := client.Put(ctx, "key", "value")
+	testsupport.WaitUntil(t, waitTimeout, "the writes end", func() bool { return endedCount.Load() == slotCount })
+	_, err := client.Put(t.Context(), "key", "value")
 	testsupport.RequireNoError(t, err)
 }
 

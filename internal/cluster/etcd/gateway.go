@@ -37,6 +37,8 @@ type Gateway struct {
 	// epoch is the latest in which a cluster was seen to be the primary, if hasEpoch. It is zero before the first seed.
 	epoch    protocol.Epoch
 	hasEpoch bool
+	// epochTime is when the gateway began to follow epoch.
+	epochTime time.Duration
 	// sides is indexed by protocol.Side.
 	sides [2]observedSide
 	// lastEvent is the latest that a watch has released, or nil.

@@ -3,6 +3,7 @@ package etcd
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
@@ -82,7 +83,7 @@ func (g *Gateway) verifySide(ctx context.Context, state protocol.State, failureC
 	defer g.mutex.Unlock()
 	g.sides[side].verifiedCount = failureCount
 	if !g.hasEpoch && state.CanServe() && hasStandby(state, other.state) {
-		g.epoch, g.hasEpoch = protocol.InheritEpoch(side, state.Epoch), true
+		g.epoch, g.hasEpoch, g.epochTime = protocol.InheritEpoch(side, state.Epoch), true, g.Clock.GetTime()
 	}
 }
 
@@ -110,6 +111,12 @@ func (g *Gateway) recordEvent(revision protocol.Revision) {
 func (g *Gateway) GetEpoch() protocol.Epoch {
 	epoch, _ := g.findEpoch()
 	return epoch
+}
+
+func (g *Gateway) getEpochAge() time.Duration {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.Clock.GetTime() - g.epochTime
 }
 
 // GetProblem returns why the primary of GetEpoch may not serve although it has answered, or nil.
@@ -149,7 +156,7 @@ func (g *Gateway) observeState(ctx context.Context, side protocol.Side, leaseID 
 	}
 	state.Epoch = protocol.InheritEpoch(side, state.Epoch)
 	if g.hasEpoch && observed.problem == nil && state.IsPrimary() && state.Epoch.Number > g.epoch.Number {
-		g.epoch = state.Epoch
+		g.epoch, g.epochTime = state.Epoch, g.Clock.GetTime()
 	}
 	return state, observed.problem
 }

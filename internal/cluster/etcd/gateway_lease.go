@@ -18,9 +18,9 @@ import (
 const (
 	// standbyCheckTimeout bounds the wait of a grant for the standby, which may then still have the id's earlier lease.
 	standbyCheckTimeout = time.Second
-	// maxDrainWait is for how long a drain may hold a revocation. It leaves time to end the drain and to revoke within
-	// the 2 s that a write may wait.
-	maxDrainWait = 1500 * time.Millisecond
+	// maxDrainDuration is the age from which a drain holds no revocation. It leaves time to end the drain and to revoke
+	// within the 2 s that a write may wait.
+	maxDrainDuration = 1500 * time.Millisecond
 )
 
 // Grant grants and anchors a lease. The anchor takes a revision, unlike etcd's own grant.
@@ -267,17 +267,12 @@ func (g *Gateway) Revoke(ctx context.Context, leaseID int64) error {
 	hasExisted, isRechecked := false, false
 	// revokedEpoch is the one in which etcd has applied the revocation, or nil. Another could end the id's next lease.
 	var revokedEpoch *protocol.Epoch
-	// drainStart is when the call was first held in the epoch drainNumber.
-	var drainNumber uint64
-	var drainStart time.Duration
 	return g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) error {
 		if revokedEpoch != nil && revokedEpoch.Tenure == epoch.Tenure {
 			return g.confirmResult(ctx, epoch, nil)
 		}
 		if epoch.Mode == protocol.ModeDraining {
-			if now := g.Clock.GetTime(); drainNumber != epoch.Number {
-				drainNumber, drainStart = epoch.Number, now
-			} else if now-drainStart >= maxDrainWait {
+			if g.getEpochAge() >= maxDrainDuration {
 				g.endDrain(ctx, epoch)
 			}
 			return errRetry
