@@ -37,7 +37,10 @@ func newMatrixCommand() *cobra.Command {
 			}
 			listCases := matrix.ListCases
 			if usesEtcd {
-				listCases, options.BenchArguments = matrix.ListEtcdCases, listEtcdProgramArguments(programs)
+				options.BenchArguments = listEtcdProgramArguments(programs)
+				listCases = func(directory string, scale float64, seed uint64) ([]matrix.Case, error) {
+					return matrix.ListEtcdCases(directory, scale, seed, programs.IsTargetV2)
+				}
 			}
 			if clientKind != "" {
 				options.BenchArguments = append(options.BenchArguments, "--client", clientKind)

@@ -91,6 +91,7 @@ type run struct {
 	eventCount  int
 	armedEvents []armedEvent
 	backups     backupTable
+	etcdEvents  etcdEventState
 	// stepResources is parallel to manifest.Steps.
 	stepResources []Resources
 

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"hash/maphash"
 	"slices"
 
@@ -25,6 +26,8 @@ type etcdRevision struct {
 	number kv.Revision
 	// digest covers the events of clients' keys in their order, and is 0 if there are none.
 	digest uint64
+	// isRecorded is false if the revision changes only reserved keys, or those of a bulk_delete.
+	isRecorded bool
 	// isReplayed is true if the revision puts the mirror's cursor.
 	isReplayed bool
 }
@@ -39,6 +42,7 @@ func (h *etcdHistory) addEvent(event *mvccpb.Event) {
 		revision.isReplayed = revision.isReplayed || string(pair.Key) == cursorKey && event.Type == mvccpb.PUT
 		return
 	}
+	revision.isRecorded = revision.isRecorded || !bytes.HasPrefix(pair.Key, []byte(bulkPrefix))
 	revision.digest = 1 | maphash.Comparable(eventSeed, [...]uint64{
 		revision.digest, uint64(event.Type), maphash.Bytes(eventSeed, pair.Key), maphash.Bytes(eventSeed, pair.Value),
 		uint64(pair.CreateRevision), uint64(pair.Version), uint64(pair.Lease),
@@ -81,12 +85,12 @@ func compareEtcdHistories(source, target *etcdHistory) (result etcdComparison) {
 	return result
 }
 
-// listReservedRevisions returns the ranges of the revisions without an event of a client's key.
+// listReservedRevisions returns the ranges of the revisions without an event that a client records.
 func listReservedRevisions(histories []*etcdHistory) (ranges [][2]kv.Revision) {
 	var numbers []kv.Revision
 	for _, history := range histories {
 		for _, revision := range history.revisions {
-			if revision.digest == 0 {
+			if !revision.isRecorded {
 				numbers = append(numbers, revision.number)
 			}
 		}

@@ -131,6 +131,10 @@ func (r *run) startEvent(ctx, eventCtx context.Context, e *event, processes test
 		err = r.backups.takeBackup(e.Target, processes)
 	case e.Action == scenario.EventRestoreBackup:
 		end, err = r.backups.restoreBackup(e.Target, processes)
+	case e.Action == scenario.EventFillQuota:
+		end, err = r.fillQuota(ctx, e.Target)
+	case e.Action == scenario.EventBulkDelete:
+		r.events.Go(func() { r.deleteBulkKeys(ctx, e.KeyCount) })
 	case e.HitsProcesses():
 		end, err = e.injectFault(processes)
 	case e.Action == scenario.EventLimitNetwork:
@@ -197,6 +201,8 @@ func (e *event) injectFault(processes testbed.Processes) (end func() error, err 
 			delay /= 2
 		}
 		undo = processes.Delay(class, delay)
+	case scenario.EventReset:
+		err = processes.ResetConnections()
 	case scenario.EventLimitCPU:
 		undo = processes.LimitCores(int(e.CoreCount))
 	case scenario.EventDestroy:

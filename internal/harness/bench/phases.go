@@ -42,6 +42,7 @@ func (r *run) execute(ctx context.Context) error {
 		background.Go(func() { s.followStatus(ctx, r.getRevisionRetention()) })
 	}
 	background.Go(func() { r.printProgress(ctx) })
+	background.Go(func() { r.maintainAlarms(ctx) })
 	if err := r.establishLoad(ctx); err != nil {
 		return err
 	}
@@ -130,6 +131,11 @@ func (r *run) establishLoad(ctx context.Context) error {
 		if s.harness, err = workload.ConnectHarness(ctx, r.scenario, s.Site, s.index, r.writer,
 			s.clientCredentials); err != nil {
 			return err
+		}
+		if s.index == 0 {
+			if err := r.preloadBulkKeys(ctx, s); err != nil {
+				return err
+			}
 		}
 		r.manifest.Sites[s.index].Name = s.Name
 		if r.manifest.Sites[s.index].StartRevision, err = s.harness.CheckEmpty(ctx); err != nil {

@@ -27,6 +27,8 @@ const (
 	// maxExpiryDelayMS allows for the stall of one fault, and the deferral that its late renewals cause.
 	maxExpiryDelayMS = 6000
 	gatewayCount     = 3
+	// bulkKeyCount keys take the mirror about a second to delete.
+	bulkKeyCount = 100_000
 )
 
 // committedNames lists the scenario files that inject faults. The others measure speed.
@@ -84,7 +86,7 @@ func ListCases(scenarioDirectory string, scale float64, seed uint64) ([]Case, er
 }
 
 // ListEtcdCases is ListCases for migrations between unmodified etcd clusters.
-func ListEtcdCases(scenarioDirectory string, scale float64, seed uint64) ([]Case, error) {
+func ListEtcdCases(scenarioDirectory string, scale float64, seed uint64, isTargetV2 bool) ([]Case, error) {
 	load, err := os.ReadFile(filepath.Join(scenarioDirectory, etcdLoadFile))
 	if err != nil {
 		return nil, err
@@ -94,8 +96,14 @@ func ListEtcdCases(scenarioDirectory string, scale float64, seed uint64) ([]Case
 		return nil, err
 	}
 	template := caseBuilder{scale: scale, gatewayCount: gatewayCount, isStockEtcd: true}
-	cases, err := generateCases("etcd", template, load, listEtcdFaults, rand.New(rand.NewPCG(seed, 0)))
-	return append([]Case{committed}, cases...), err
+	random := rand.New(rand.NewPCG(seed, 0))
+	cases, err := generateCases("etcd", template, load, listEtcdFaults, random)
+	if err != nil {
+		return nil, err
+	}
+	loadCases, err := generateCases("etcd-load", template, load,
+		func(phase Phase) []Fault { return listEtcdLoadFaults(phase, isTargetV2) }, random)
+	return slices.Concat([]Case{committed}, cases, loadCases), err
 }
 
 // generateCases returns cases that together hold every fault of listPhaseFaults. Each starts from a copy of template.
@@ -182,7 +190,13 @@ func (b *caseBuilder) addWait(seconds int) {
 }
 
 func (b *caseBuilder) addFaultyStep(step fields, fault Fault, maxOffsetSeconds float64) {
-	event := fields{"action": fault.Action, "target": fault.Target, "duration_s": faultSeconds}
+	event := fields{"action": fault.Action, "target": fault.Target}
+	if fault.Action.HasDuration() {
+		event["duration_s"] = faultSeconds
+	}
+	if fault.Action == scenario.EventBulkDelete {
+		event["key_count"] = bulkKeyCount
+	}
 	if fault.Point == "" {
 		event["offset_s"] = []float64{0, maxOffsetSeconds}
 	} else {

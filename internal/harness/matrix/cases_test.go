@@ -64,7 +64,7 @@ func TestCasesAreValidAndCoverEveryFaultOnEveryRoleInEveryPhase(t *testing.T) {
 }
 
 func TestEtcdCasesAreValidAndFailEachRoleInEachPhase(t *testing.T) {
-	cases, err := matrix.ListEtcdCases(scenarioDirectory, 0.25, 7)
+	cases, err := matrix.ListEtcdCases(scenarioDirectory, 0.25, 7, false)
 	testsupport.RequireNoError(t, err)
 	covered := map[matrix.Fault]bool{}
 	for _, c := range cases {
@@ -75,8 +75,8 @@ func TestEtcdCasesAreValidAndFailEachRoleInEachPhase(t *testing.T) {
 			covered[fault.Fault] = true
 		}
 	}
-	const phaseCount, roleCount, actionCount = 6, 5, 3
-	if expected := phaseCount * (roleCount*actionCount + 1); len(covered) != expected {
+	const phaseCount, roleCount, actionCount, loadFaultCount = 6, 5, 3, 7
+	if expected := phaseCount * (roleCount*actionCount + 1 + loadFaultCount); len(covered) != expected {
 		t.Errorf("the cases have %d distinct faults, expected %d", len(covered), expected)
 	}
 }

@@ -144,6 +144,19 @@ func listEtcdFaults(phase Phase) (faults []Fault) {
 	return append(faults, Fault{Phase: phase, Action: scenario.EventPartition, Target: scenario.TargetGatewayLink})
 }
 
+// listEtcdLoadFaults returns the cells of one phase that leave every process running. A v2 target has no alarm.
+func listEtcdLoadFaults(phase Phase, isTargetV2 bool) []Fault {
+	faults := []Fault{{Phase: phase, Action: scenario.EventBulkDelete, Target: "none"},
+		{Phase: phase, Action: scenario.EventFillQuota, Target: scenario.TargetOldCluster}}
+	if !isTargetV2 {
+		faults = append(faults, Fault{Phase: phase, Action: scenario.EventFillQuota, Target: scenario.TargetNewCluster})
+	}
+	for _, role := range []string{oldLeader, newLeader, mirror, scenario.TargetOneGateway} {
+		faults = append(faults, Fault{Phase: phase, Action: scenario.EventReset, Target: role})
+	}
+	return faults
+}
+
 // listFaults returns every cell of one phase.
 func listFaults(phase Phase) []Fault {
 	var faults []Fault

@@ -82,7 +82,18 @@ const (
 	EventBackup EventAction = "backup"
 	// EventRestoreBackup restarts the target from its latest EventBackup.
 	EventRestoreBackup EventAction = "restore_backup"
+	// EventReset aborts each TCP connection of the target, so that both ends get ECONNRESET.
+	EventReset EventAction = "reset"
+	// EventFillQuota holds the NOSPACE alarm on an etcd cluster.
+	EventFillQuota EventAction = "fill_quota"
+	// EventBulkDelete deletes KeyCount keys outside the keyspaces in one request.
+	EventBulkDelete EventAction = "bulk_delete"
 )
+
+// HasDuration is false for an action that has nothing to undo.
+func (a EventAction) HasDuration() bool {
+	return !slices.Contains([]EventAction{EventCompact, EventDestroy, EventBackup, EventReset, EventBulkDelete}, a)
+}
 
 // The event targets other than groups.
 const (
@@ -128,6 +139,7 @@ type Event struct {
 	DelayMS           float64 `yaml:"delay_ms"`
 	CoreCount         Count   `yaml:"core_count"`
 	MegabitsPerSecond float64 `yaml:"mbit_per_s"`
+	KeyCount          Count   `yaml:"key_count"`
 	// AtPoint names a fault point. The event starts when a process of AtPointTarget
 	// (by default Target) reaches it.
 	AtPoint       string `yaml:"at_point"`

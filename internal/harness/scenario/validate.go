@@ -244,6 +244,8 @@ func (s *Scenario) listTargets(action EventAction) []string {
 		})
 	case EventBackup, EventRestoreBackup:
 		return []string{TargetOldCluster, TargetNewCluster, TargetOrchestratorCluster}
+	case EventFillQuota:
+		return []string{TargetOldCluster, TargetNewCluster}
 	default:
 		return processTargets
 	}
@@ -254,10 +256,13 @@ func (s *Scenario) validateEvent(at cursor, event *Event) {
 	if !checkOneOf(at.getField("action"), action, EventBurst, EventKill, EventPause, EventPartition, EventDelay,
 		EventStop,
 		EventLimitCPU, EventLimitNetwork, EventCompact, EventDestroy, EventWipe, EventRestoreOldDisk, EventCorruptDisk,
-		EventBackup, EventRestoreBackup) {
+		EventBackup, EventRestoreBackup, EventReset, EventFillQuota, EventBulkDelete) {
 		return
 	}
-	if target := at.getField("target"); action == EventCompact || action == EventLimitNetwork {
+	at.check(s.IsStockEtcd || action != EventFillQuota && action != EventBulkDelete, "is a %s, which needs stock_etcd",
+		action)
+	if target := at.getField("target"); action == EventCompact || action == EventLimitNetwork ||
+		action == EventBulkDelete {
 		target.checkUnused(event.Target == "" || event.Target == "none", action)
 		event.Target = ""
 	} else {
@@ -267,8 +272,7 @@ func (s *Scenario) validateEvent(at cursor, event *Event) {
 	offset.check(event.Offset.Min >= 0 && event.Offset.Min <= event.Offset.Max && event.Offset.Max <= maxNumber,
 		"must satisfy 0 <= min <= max <= %g, got [%v, %v]", maxNumber, event.Offset.Min, event.Offset.Max)
 
-	if duration := at.getField("duration_s"); action == EventCompact || action == EventDestroy ||
-		action == EventBackup {
+	if duration := at.getField("duration_s"); !action.HasDuration() {
 		duration.checkUnused(event.Duration == 0, action)
 	} else if duration.checkPresent() {
 		duration.checkNotNegative(float64(event.Duration))
@@ -297,6 +301,7 @@ func (s *Scenario) validateEvent(at cursor, event *Event) {
 		}
 	}
 	checkLimit("core_count", float64(event.CoreCount), EventLimitCPU)
+	checkLimit("key_count", float64(event.KeyCount), EventBulkDelete)
 	checkLimit("mbit_per_s", event.MegabitsPerSecond, EventLimitNetwork)
 	at.getField("overload").checkUnused(!event.Overload || action == EventBurst, action)
 	pointTarget := at.getField("at_point_target")

@@ -19,8 +19,6 @@ const (
 	harnessConnectTimeout = 30 * time.Second
 	preloadConcurrency    = 32
 	preloadBatchBytes     = 512 << 10
-	// fenceOperationCount is what a gateway in front of etcd adds to a transaction.
-	fenceOperationCount = 2
 	// maxPreloadAttemptCount is for clientv3, which does not repeat a write that has timed out.
 	maxPreloadAttemptCount = 5
 )
@@ -88,10 +86,6 @@ func (h *Harness) Preload(seed uint64) error {
 	a, random := h.actor, newRandom(seed)
 	tasks, ctx := errgroup.WithContext(a.ctx)
 	tasks.SetLimit(preloadConcurrency)
-	maxBatchSize := kv.MaxTxnOps
-	if a.site.IsEtcd() {
-		maxBatchSize -= fenceOperationCount
-	}
 	for _, keys := range a.keyspaces {
 		if keys.holdsLocks {
 			continue
@@ -113,7 +107,7 @@ func (h *Harness) Preload(seed uint64) error {
 		}
 		for index := uint64(0); index < keys.keyCount && ctx.Err() == nil; index++ {
 			size := keys.sampleValueSize(random)
-			if len(batch) == maxBatchSize || len(batch) > 0 && batchBytes+size > preloadBatchBytes {
+			if len(batch) == kv.MaxTxnOps || len(batch) > 0 && batchBytes+size > preloadBatchBytes {
 				flushBatch()
 			}
 			batch, sizes, batchBytes = append(batch, history.NewKey(keys.index, index)), append(sizes, size),
