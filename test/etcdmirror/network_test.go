@@ -283,8 +283,12 @@ func (c connection) OpenWatch(ctx context.Context, after int64, _ bool) etcd.Rea
 
 func (r *modelReader) Read(_ context.Context, timeout time.Duration) ([]protocol.Revision, error) {
 	after, deadline := r.after, r.now+timeout
-	isBlocked := func(cluster *model) bool { return cluster.getRevision() <= after && r.now < deadline }
+	isHeld := func() bool { return r.now < r.clusters[r.side].watchesHeldUntil }
+	isBlocked := func(cluster *model) bool { return (cluster.getRevision() <= after || isHeld()) && r.now < deadline }
 	revisions, err := call(r.ctx, r.connection, isBlocked, func(cluster *model) ([]protocol.Revision, error) {
+		if isHeld() {
+			return nil, nil
+		}
 		return cluster.readRevisions(after, 1+r.random.IntN(20))
 	})
 	r.after += int64(len(revisions))

@@ -51,6 +51,8 @@ type simulatedCluster struct {
 	*model
 	isDestroyed     bool
 	leaderlessUntil time.Duration
+	// watchesHeldUntil stands for the time that a large revision takes to reach a watch.
+	watchesHeldUntil time.Duration
 	// term survives a restore. A real restore changes the cluster's id, which rejects every earlier proposal.
 	term   uint64
 	strays []strayWrite

@@ -103,12 +103,24 @@ func (b *Bridge) followLink(ctx context.Context, standby protocol.Side) error {
 		return err
 	}
 	err = b.sendReplays(ctx, standby, mirror)
+	if errors.Is(err, protocol.ErrReplayTooLarge) {
+		err = errors.Join(err, b.stopCursor(ctx, standby, mirror))
+	}
 	if errors.Is(err, protocol.ErrReplayTooLarge) || errors.Is(err, protocol.ErrRevisionBump) ||
 		errors.Is(err, protocol.ErrKeysDeleted) ||
 		errors.Is(err, rpctypes.ErrGRPCCompacted) && b.isCursorCompacted(ctx, standby, mirror.GetPosition()) {
 		// No bridge can continue. In sync mode this is refused until the orchestrator has detached the standby.
 		command := &replication.Command{CloseLink: from.Epoch.Seed}
 		return errors.Join(err, (&Director{Site: b.Site}).Execute(ctx, from.Side, command))
+	}
+	return err
+}
+
+// stopCursor ends the wait for a bulk write's replay, which holds every client and every recovery in sync mode.
+func (b *Bridge) stopCursor(ctx context.Context, standby protocol.Side, mirror *protocol.Mirror) error {
+	state, err := b.ReadState(ctx, standby, 0)
+	if request := mirror.NewStopRequest(state); err == nil && request != nil {
+		_, err = b.Clusters[standby].Txn(ctx, request)
 	}
 	return err
 }

@@ -47,6 +47,8 @@ type Gateway struct {
 	oldestWait, bulkWait awaitedRevision
 	// bulkDeadline is when the replay of every bulk write should have ended.
 	bulkDeadline time.Duration
+	// watchedRevision is the highest that a watch of all keys has read.
+	watchedRevision int64
 	// visibleRevision is the highest that clients may see.
 	visibleRevision atomic.Int64
 }
@@ -232,12 +234,13 @@ func (g *Gateway) Compact(ctx context.Context, revision int64) error {
 		}
 		standby := epoch.Primary.GetOther()
 		if epoch.HasLink() {
-			state, err = g.observeState(ctx, standby, 0)
+			_, err = g.observeState(ctx, standby, 0)
 		}
-		if err != nil || !protocol.CanCompact(epoch, revision, state) {
+		// A standby that is down has passed at least what it last showed.
+		if !protocol.CanCompact(epoch, revision, g.getLastState(standby)) {
 			return errRetry
 		}
-		if epoch.HasLink() {
+		if epoch.HasLink() && err == nil {
 			_ = g.Clusters[standby].Compact(ctx, revision) // The next compaction makes up for one that failed.
 		}
 		if err = primary.Compact(ctx, revision); errors.Is(err, ErrNotSent) {
@@ -288,6 +291,9 @@ func (g *Gateway) watchReaders(ctx context.Context, after int64, open func(proto
 			revisions, err := reader.Read(ctx, idleInterval)
 			for _, revision := range revisions {
 				g.recordWriteSize(epoch, revision.Number, int64(len(revision.Events)))
+			}
+			if len(revisions) > 0 && hasAllKeys {
+				g.recordWatched(revisions[len(revisions)-1].Number)
 			}
 			if len(revisions) > 0 && !isConfirmed {
 				err = g.checkRestoredHistory(ctx, epoch, after)

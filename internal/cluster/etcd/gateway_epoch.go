@@ -113,6 +113,12 @@ func (g *Gateway) GetEpoch() protocol.Epoch {
 	return epoch
 }
 
+func (g *Gateway) getLastState(side protocol.Side) protocol.State {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.sides[side].state
+}
+
 func (g *Gateway) getEpochAge() time.Duration {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()

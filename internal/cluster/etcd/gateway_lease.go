@@ -205,9 +205,11 @@ func (g *Gateway) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) 
 			standbyTTLs, err = g.Clusters[epoch.Primary.GetOther()].Renew(ctx, renewedIDs)
 		}
 		if err == nil && epoch.RequiresAnchors() {
-			anchorTTLs, err = readTTLs(ctx, primary, leaseIDs, protocol.NewAnchorsRequest)
+			anchorTTLs, err = g.confirmAnchors(ctx, epoch, leaseIDs)
+		} else if err == nil {
+			err = g.confirmResult(ctx, epoch, nil)
 		}
-		if err != nil || g.confirmResult(ctx, epoch, nil) != nil {
+		if err != nil {
 			return errRetry
 		}
 		for index, anchorTTL := range anchorTTLs {
@@ -219,6 +221,22 @@ func (g *Gateway) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) 
 		return nil
 	})
 	return ttls, err
+}
+
+// confirmAnchors returns the TTLs of the anchors of leaseIDs, once those may be exposed. Its last read also confirms
+// epoch, because each further one would wait for the primary's backlog again.
+func (g *Gateway) confirmAnchors(ctx context.Context, epoch protocol.Epoch, leaseIDs []int64) ([]int64, error) {
+	lastIndex := max(0, len(leaseIDs)-protocol.MaxAnchorCount)
+	ttls, err := readTTLs(ctx, g.Clusters[epoch.Primary], leaseIDs[:lastIndex], protocol.NewAnchorsRequest)
+	if err != nil {
+		return nil, err
+	}
+	response, err := g.executeRead(ctx, epoch, protocol.NewAnchorsRequest(leaseIDs[lastIndex:]))
+	if err != nil {
+		return nil, err
+	}
+	lastTTLs, err := protocol.ParseTTLs(response)
+	return append(ttls, lastTTLs...), err
 }
 
 // maskUnanchoredIDs returns leaseIDs with protocol.AbsentLeaseID in place of each that has no anchor.

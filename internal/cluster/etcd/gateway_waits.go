@@ -19,7 +19,8 @@ const (
 type ConfirmationWaits struct {
 	// Oldest is the age of the oldest result that the standby has not confirmed.
 	Oldest time.Duration
-	// BulkWrite is the same among the revisions of at least bulkKeyCount keys, while their replay may last.
+	// BulkWrite is the same among the revisions of at least bulkKeyCount keys, while their replay may last. A revision
+	// counts as one while the primary's watch has not delivered it, because no bridge can have it either.
 	BulkWrite time.Duration
 }
 
@@ -41,7 +42,11 @@ func (g *Gateway) GetWaits() ConfirmationWaits {
 		return g.Clock.GetTime() - awaited.start
 	}
 	waits := ConfirmationWaits{Oldest: getAge(g.oldestWait)}
-	if g.Clock.GetTime() < g.bulkDeadline {
+	switch position, isFollowing := g.sides[g.epoch.Primary.GetOther()].state.GetPosition(g.epoch); {
+	case !isFollowing:
+	case g.watchedRevision == position && g.oldestWait.revision > position:
+		waits.BulkWrite = waits.Oldest
+	case g.Clock.GetTime() < g.bulkDeadline:
 		waits.BulkWrite = getAge(g.bulkWait)
 	}
 	return waits
@@ -71,6 +76,13 @@ func (g *Gateway) recordWriteSize(epoch protocol.Epoch, revision, keyCount int64
 		defer g.mutex.Unlock()
 		g.bulkDeadline = max(g.bulkDeadline, now+time.Duration(keyCount)*maxReplayTimePerKey)
 	}
+}
+
+// recordWatched notes that a watch of all keys has read revision.
+func (g *Gateway) recordWatched(revision int64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.watchedRevision = max(g.watchedRevision, revision)
 }
 
 func countDeletedKeys(response *pb.TxnResponse) (count int64) {

@@ -171,7 +171,8 @@ func (t *tick) maintainSnapshotLink() {
 	isFilling := t.primary.isDatabaseNearlyFull() && t.getLag() >= maxHeldCompactionLag
 	switch {
 	case t.configuration.Mode == replication.ModeSync:
-		if isBroken {
+		// A target that has not answered since then may be lost, and the source could still take over.
+		if isBroken && t.source.getContactAge() < brokenLinkDelay {
 			t.detachSource(fmt.Sprintf("cluster %s has a revision that cluster %s did not assign", t.source.Name,
 				t.target.Name))
 		}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -106,6 +107,16 @@ func (m *Mirror) TakeBatch(now time.Duration) []Replay {
 	batch := m.window[m.sentCount:]
 	m.sentCount = len(m.window)
 	return batch
+}
+
+// NewStopRequest returns the write that shows every process that standby will not follow again, or nil unless it still
+// follows the mirror's link in sync mode. The standby keeps every visible revision, so it can still take over.
+func (m *Mirror) NewStopRequest(standby State) *pb.TxnRequest {
+	if _, err := standby.CheckStandby(m.epoch); err != nil || !standby.Epoch.IsSync() {
+		return nil
+	}
+	return &pb.TxnRequest{Compare: []*pb.Compare{compareModRevision(cursorKey, standby.CursorModRevision)},
+		Success: []*pb.RequestOp{standby.newCursorStop()}}
 }
 
 // Observe takes a state of the standby whose read began after the previous one had ended. An error ends the mirror.

@@ -33,7 +33,8 @@ type ProposalCounts struct{ Pending, Failed int64 }
 // Such a queue has a pending proposal, except in the instant after one has ended.
 func IsIdle(before, after ProposalCounts) bool { return before.Pending == 0 && after == before }
 
-// isCursorStopped reports whether a takeover has ended the replays. Cursor.Revision is then a negated lower bound.
+// isCursorStopped reports whether a takeover or a bridge has ended the replays. Cursor.Revision is then a negated
+// lower bound.
 func (s State) isCursorStopped() bool { return s.Cursor.Revision < 0 }
 
 // GetLastCommonRevision returns a revision through which the standby s has no stray revision.
@@ -55,12 +56,16 @@ func (s State) guardCursor(operations []*pb.RequestOp) []*pb.RequestOp {
 	if s.isCursorStopped() {
 		return operations
 	}
-	stopped := Cursor{Link: s.Cursor.Link, Revision: -s.GetLastCommonRevision(), IsClosed: true}
 	return []*pb.RequestOp{newNested(&pb.TxnRequest{
 		Compare: []*pb.Compare{compareModRevision(cursorKey, s.CursorModRevision)},
 		Success: operations,
-		Failure: []*pb.RequestOp{newPut(cursorKey, encodeValue(stopped), 0)},
+		Failure: []*pb.RequestOp{s.newCursorStop()},
 	})}
+}
+
+func (s State) newCursorStop() *pb.RequestOp {
+	stopped := Cursor{Link: s.Cursor.Link, Revision: -s.GetLastCommonRevision(), IsClosed: true}
+	return newPut(cursorKey, encodeValue(stopped), 0)
 }
 
 // StrayEffects is what a takeover must repair. The zero value has nothing.
