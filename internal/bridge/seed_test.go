@@ -37,8 +37,8 @@ func TestLargeSeedWaitsLongerForANodeThatIndexesIt(t *testing.T) {
 		"not started":  {&replication.Status{Staged: replication.SeedProgress{SeedID: 1}}, time.Hour, stragglerTimeout},
 		"no answer":    {nil, time.Hour, stragglerTimeout},
 	} {
-		view := cluster.View{Nodes: []cluster.NodeView{{Status: &replication.Status{Staged: complete}}, {Status: test.status}}}
-		if actual := getStragglerTimeout(view, 1, test.copyDuration); actual != test.expected {
+		nodes := []cluster.NodeView{{Status: &replication.Status{Staged: complete}}, {Status: test.status}}
+		if actual := getStragglerTimeout(cluster.View{Nodes: nodes}, 1, test.copyDuration); actual != test.expected {
 			t.Errorf("%s: the seed waits %v, expected %v", name, actual, test.expected)
 		}
 	}

@@ -32,7 +32,8 @@ func TestClusterRestartsAlthoughTheLongestLogIsOnAFullDisk(t *testing.T) {
 		c.startAll()
 		testsupport.WaitUntil(t, testTimeout, "the node leads", func() bool {
 			leader := c.getProcess(c.waitForLeader())
-			return c.getProcess(full).GetState().IsLeader || leader.TransferLeadership(t.Context(), c.peers[full].Name) == nil
+			return c.getProcess(full).GetState().IsLeader ||
+				leader.TransferLeadership(t.Context(), c.peers[full].Name) == nil
 		})
 		c.stop(1)
 		c.stop(2)

@@ -12,7 +12,7 @@ import (
 const noRoomLimit = -1
 
 var errNoRoom = kv.NewError(kv.CodeNoSpace, "a quorum of the nodes has no memory or disk for more puts until it has "+
-	"freed compacted history; write more slowly, or if this lasts, free space on their disks or delete keys and compact")
+	"freed compacted history; write more slowly, or if this lasts, free disk space or delete keys and compact")
 
 // putBudget lets the puts on keys reach maxPutBytes before the next measurement. The zero value sets no limit.
 type putBudget struct {

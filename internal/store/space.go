@@ -120,7 +120,7 @@ func (n *Node) runCompaction(ctx context.Context) {
 			SizeBytes: v.DatabaseBytes, MaxBytes: space.getDatabaseLimit(v.View), RetainedBytes: v.RetainedBytes,
 			HasAsyncEtcdLink: v.hasAsyncEtcdLink(),
 		}
-		if n.space.isSevere.Load() || n.space.budget.Load().isExhausted(v.View) {
+		if n.space.needsCompaction.Load() {
 			// The history of the compaction revision itself, and all after it, is freed only by another compaction.
 			usage.MaxBytes = min(usage.MaxBytes, usage.SizeBytes)
 		}

@@ -34,9 +34,9 @@ type spaceState struct {
 	readers    historyReaders
 	// getFreeDiskBytes reads the file system, or in a test a smaller one.
 	getFreeDiskBytes atomic.Pointer[func() int64]
-	// isSevere, isDiskExhausted and keepsBase follow the last pressure.Verdict.
-	isSevere, isDiskExhausted, keepsBase atomic.Bool
-	isSaving, isTrimming                 atomic.Bool
+	// needsCompaction, isDiskExhausted and keepsBase follow the last pressure.Verdict.
+	needsCompaction, isDiskExhausted, keepsBase atomic.Bool
+	isSaving, isTrimming                        atomic.Bool
 }
 
 // savedState describes the last checkpoint that was written or restored.
@@ -93,7 +93,6 @@ func (m *spaceMonitor) checkSpace(now time.Time) {
 	usage := n.measureUsage(v, saved)
 	verdict := pressure.Assess(usage)
 
-	s.isSevere.Store(verdict.Level >= pressure.Severe)
 	s.isDiskExhausted.Store(verdict.IsDiskExhausted)
 	s.keepsBase.Store(verdict.KeepsBase)
 	s.rebaser.IsUrgent.Store(verdict.Level >= pressure.Elevated)
@@ -130,6 +129,7 @@ func (m *spaceMonitor) checkSpace(now time.Time) {
 	})
 	roomBytes := n.raft.GetQuorumSpace().GetRoomBytes()
 	s.budget.Store(newPutBudget(v, roomBytes))
+	s.needsCompaction.Store(verdict.NeedsCompaction(roomBytes))
 	if roomBytes <= 0 && v.IsPrimary() && now.Sub(m.warnedAt) >= refusalWarningInterval {
 		m.warnedAt = now
 		n.config.Logger.Warn("refusing puts and lease grants until a quorum has freed memory or disk", "own_room_bytes",

@@ -112,7 +112,7 @@ func TestOnlyAQuorumWithoutRoomRefusesPutsAndNothingElse(t *testing.T) {
 	c.do(newPut("other", "value"))
 
 	fillDisk(1)
-	testsupport.WaitUntil(t, testTimeout, "the database is full", func() bool { return c.getStatus(0).IsDatabaseFull() })
+	testsupport.WaitUntil(t, testTimeout, "puts are refused", func() bool { return c.getStatus(0).IsDatabaseFull() })
 	usage, large := c.nodes[0].getDiskUsage(), newPut("key", strings.Repeat("v", 1<<20))
 	transaction := &kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{Then: []kv.Op{large.Op}}}}
 	for _, request := range []*kv.Request{large, transaction, {Grant: &kv.GrantRequest{TTLSeconds: 600}}} {
@@ -128,7 +128,8 @@ func TestOnlyAQuorumWithoutRoomRefusesPutsAndNothingElse(t *testing.T) {
 		t.Fatalf("the retry got revision %d, expected %d", actual, revision)
 	}
 	c.requireValue("key", "value", revision)
-	if renewed := c.do(&kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{leaseID}}}); renewed.Leases[0].TTLSeconds == 0 {
+	renewed := c.do(&kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{leaseID}}})
+	if renewed.Leases[0].TTLSeconds == 0 {
 		t.Fatal("the lease was not renewed")
 	}
 	deleted := c.do(&kv.Request{Op: kv.Op{Txn: &kv.TxnRequest{

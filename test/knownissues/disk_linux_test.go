@@ -3,16 +3,19 @@
 package knownissues_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/zorvanne/cutover/internal/harness/testbed"
+	"github.com/zorvanne/cutover/kv"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -45,11 +48,38 @@ func TestFullDisksPreventNoElection(t *testing.T) {
 	s := startSource(t, directory)
 	writer, fillerPath := s.openClient(s.Source.Endpoints...), filepath.Join(directory, "filler")
 	fillDisk(t, fillerPath)
-	// The puts use up the space that the logs have preallocated.
 	testsupport.WaitUntil(t, waitTimeout, "a put fails", func() bool {
 		return s.putKey(writer, 2*time.Second, largeValueBytes) != nil
 	})
 	testsupport.RequireNoError(t, s.readKey(waitTimeout, s.Source.Endpoints...))
+
+	s.testbed.ResolveTarget(t.Context(), s.monitor, "old_leader", nil).Terminate()
+	testsupport.RequireNoError(t, s.readKey(waitTimeout, s.Source.Endpoints...))
+
+	testsupport.RequireNoError(t, os.Remove(fillerPath))
+	testsupport.WaitUntil(t, waitTimeout, "a put succeeds", func() bool {
+		return s.putKey(writer, 2*time.Second, largeValueBytes) == nil
+	})
+}
+
+func TestFullDisksWithoutAReservePreventNoElection(t *testing.T) {
+	directory := t.TempDir()
+	mountDisk(t, directory, 512, 0)
+	s := startSource(t, directory)
+	writer, fillerPath := s.openClient(s.Source.Endpoints...), filepath.Join(directory, "filler")
+	// Another program takes every block that the nodes free.
+	failureCount := 0
+	testsupport.WaitUntil(t, waitTimeout, "three deletes in a row fail", func() bool {
+		fillDisk(t, fillerPath)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		deletion := &kv.DeleteRequest{Keys: kv.SingleKey(strings.Repeat("k", largeValueBytes))}
+		failureCount++
+		if _, err := writer.Do(ctx, &kv.Request{Op: kv.Op{Delete: deletion}}); err == nil {
+			failureCount = 0
+		}
+		return failureCount == 3
+	})
 
 	s.testbed.ResolveTarget(t.Context(), s.monitor, "old_leader", nil).Terminate()
 	err := s.readKey(outageTimeout, s.Source.Endpoints...)

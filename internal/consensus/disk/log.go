@@ -69,7 +69,8 @@ func (s *Store) AppendLog(state *raftpb.HardState, entries []*raftpb.Entry, sync
 	if len(entries) > 0 {
 		keptStepCount = electionStepCount
 	}
-	if err := s.writeAboveReserve(keptStepCount, func() error { return s.appendOnce(state, entries, sync) }); err != nil {
+	write := func() error { return s.appendOnce(state, entries, sync) }
+	if err := s.writeAboveReserve(keptStepCount, write); err != nil {
 		return fmt.Errorf("append %d entries to the log: %w", len(entries), err)
 	}
 	return nil

@@ -87,7 +87,8 @@ func TestLogEntriesLeaveTheReserveOfARestartAndAVote(t *testing.T) {
 			w.files.SetFreeBytes(0)
 			testsupport.RequireNoError(t, w.store.SaveRoot("identity", disk.Root{Data: newData(1, 100_000)}))
 			w.files.SetFreeBytes(0)
-			testsupport.RequireNoError(t, errors.Join(w.store.AppendLog(newHardState(2, 0), nil, true), w.store.Close()))
+			testsupport.RequireNoError(t, w.store.AppendLog(newHardState(2, 0), nil, true))
+			testsupport.RequireNoError(t, w.store.Close())
 		}
 	})
 }

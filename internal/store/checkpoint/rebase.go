@@ -136,7 +136,8 @@ func (m *manifest) needsRebase(lowerBound kv.Revision, stats mvcc.Stats, isDiskS
 		requiredBytes = max(baseChunkBytes, (totalBytes-freedBytes)/8)
 	}
 	// After a trim past the checkpoint, Save writes a whole image.
-	return lowerBound > m.Header.HistoryLowerBound && lowerBound <= m.Header.Position.Revision && freedBytes > requiredBytes
+	return lowerBound > m.Header.HistoryLowerBound && lowerBound <= m.Header.Position.Revision &&
+		freedBytes > requiredBytes
 }
 
 // HasNextBase reports whether Rebase does nothing until Save has adopted its last result, and then deleted that root.

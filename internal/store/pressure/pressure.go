@@ -77,6 +77,12 @@ type Verdict struct {
 	KeepsBase bool
 }
 
+// NeedsCompaction reports whether a leader with this verdict should keep only the minimum history, if a quorum has
+// quorumRoomBytes. A leader that alone is short of space, as through other files on its disk, compacts nothing.
+func (v Verdict) NeedsCompaction(quorumRoomBytes int64) bool {
+	return quorumRoomBytes <= 0 || v.Level >= Severe && quorumRoomBytes <= 2*v.RoomBytes
+}
+
 // Assess returns the verdict on u.
 func Assess(u Usage) Verdict {
 	verdict := assessMemory(u)

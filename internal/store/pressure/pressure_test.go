@@ -165,3 +165,12 @@ func TestHistoryThatFitsInNoCheckpointIsSkipped(t *testing.T) {
 		t.Error("a whole image is written although it must hold the same history for the standby")
 	}
 }
+
+// The keys that the compaction revision has deleted stay in memory until the next compaction.
+func TestOnlyAQuorumThatIsShortOfSpaceCompactsEarly(t *testing.T) {
+	const limitBytes = 1 << 30
+	verdict := Assess(Usage{LimitBytes: limitBytes, DatabaseBytes: limitBytes / 3, HeldBytes: limitBytes * 4 / 3})
+	if verdict.RoomBytes <= 0 || !verdict.NeedsCompaction(verdict.RoomBytes) || verdict.NeedsCompaction(limitBytes/2) {
+		t.Errorf("the verdict is %+v, expected a compaction before any refusal, unless the peers have room", verdict)
+	}
+}
