@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/zorvanne/cutover/internal/flow/admission"
 	"github.com/zorvanne/cutover/kv"
@@ -26,7 +27,9 @@ func (s admittedService) Do(ctx context.Context, request *kv.Request) (*kv.Respo
 		return s.Service.Do(ctx, request)
 	}
 	class := admission.GetReadClass(request, false)
-	if request.IsWrite() {
+	if isScanningWrite(request) {
+		class = admission.SlowWrite
+	} else if request.IsWrite() {
 		class = admission.Write
 	}
 	permit, err := s.queue.Acquire(ctx, cmp.Or(request.Group, kv.GatewayGroup), class, request.GetSize())
@@ -40,4 +43,20 @@ func (s admittedService) Do(ctx context.Context, request *kv.Request) (*kv.Respo
 	}
 	s.queue.Release(permit, replySize)
 	return response, err
+}
+
+// isScanningWrite reports whether request is a write that covers a range. Only a node knows how many keys that holds.
+func isScanningWrite(request *kv.Request) bool { return request.IsWrite() && coversRange(request.Op) }
+
+func coversRange(op kv.Op) bool {
+	switch {
+	case op.Range != nil:
+		return !op.Range.Keys.IsSingleKey()
+	case op.Delete != nil:
+		return !op.Delete.Keys.IsSingleKey()
+	case op.Txn != nil:
+		return slices.ContainsFunc(op.Txn.If, func(compare kv.Compare) bool { return !compare.Keys.IsSingleKey() }) ||
+			slices.ContainsFunc(op.Txn.Then, coversRange) || slices.ContainsFunc(op.Txn.Else, coversRange)
+	}
+	return false
 }

@@ -79,3 +79,43 @@ func TestMonotonicReadPassesReadsThatAwaitAQuorum(t *testing.T) {
 		}
 	})
 }
+
+func TestScanningWritesTakeNeitherSlotsNorClientsFromOtherWrites(t *testing.T) {
+	put := &kv.Request{Op: kv.Op{Put: &kv.PutRequest{Key: []byte("k")}}}
+	scan := &kv.Request{
+		Op: kv.Op{Txn: &kv.TxnRequest{If: []kv.Compare{{Keys: kv.Prefix("data/")}}, Then: []kv.Op{put.Op}}},
+	}
+	var clients pool
+	var hasScan [poolSize]bool
+	for range 200 {
+		index, weight := clients.selectClient(scan)
+		clients.requestCounts[index].Add(weight)
+		hasScan[index] = true
+	}
+	for range 2000 {
+		index, weight := clients.selectClient(put)
+		if clients.requestCounts[index].Add(weight); hasScan[index] {
+			t.Fatalf("a put got client %d; expected one without scanning writes", index)
+		}
+	}
+
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		stalled := &stalledPool{}
+		service := admittedService{stalled, admission.NewQueue()}
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		defer cancel()
+		tasks.Go(func() { service.queue.Run(ctx) })
+		for range 3000 {
+			tasks.Go(func() { _, _ = service.Do(ctx, scan) })
+		}
+		time.Sleep(time.Second)
+		sentCount := stalled.requestCount.Load()
+		tasks.Go(func() { _, _ = service.Do(ctx, put) })
+		time.Sleep(time.Second)
+		if count := stalled.requestCount.Load(); count != sentCount+1 {
+			t.Errorf("%d requests were sent; expected %d, with the put", count, sentCount+1)
+		}
+	})
+}

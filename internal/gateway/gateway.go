@@ -74,9 +74,9 @@ func (s *Service) Close() {
 func (s *Service) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
 	p := s.acquirePool(request.Group)
 	defer p.users.Add(-1)
-	index := p.selectClient()
-	p.requestCounts[index].Add(1)
-	defer p.requestCounts[index].Add(-1)
+	index, weight := p.selectClient(request)
+	p.requestCounts[index].Add(weight)
+	defer p.requestCounts[index].Add(-weight)
 	library := p.clients[index]
 	if request.ID.Writer != 0 || !request.IsWrite() && (request.GroupEpoch != 0 || request.Floor != 0) {
 		return library.Relay(ctx, request)

@@ -25,6 +25,9 @@ const (
 	// A client takes batchRequestCount requests before the next takes any, so that they share packets and read
 	// barriers.
 	batchRequestCount = 64
+	// A node may hold a write that scans a range for seconds, during which it takes its client's credit. So only the
+	// last scanClientCount clients take those.
+	scanClientCount = 2
 	// groupConnectTimeout bounds one attempt to connect the pools of new groups.
 	groupConnectTimeout = 5 * time.Second
 )
@@ -75,18 +78,22 @@ func connectPool(ctx context.Context, group string, newConfig func() client.Conf
 	return p, nil
 }
 
-// selectClient returns the index of the first client with room in its batch, or else of the least busy one.
-func (p *pool) selectClient() (selected int) {
-	lowestCount := int64(math.MaxInt64)
-	for index := range p.requestCounts {
+// selectClient returns the index of the first client with room in its batch, or else of the least busy one. weight
+// is what request adds to its count.
+func (p *pool) selectClient(request *kv.Request) (selected int, weight int64) {
+	first, weight, lowestCount := 0, int64(1), int64(math.MaxInt64)
+	if isScanningWrite(request) {
+		first, weight = poolSize-scanClientCount, batchRequestCount
+	}
+	for index := first; index < poolSize; index++ {
 		switch count := p.requestCounts[index].Load(); {
 		case count < batchRequestCount:
-			return index
+			return index, weight
 		case count < lowestCount:
 			selected, lowestCount = index, count
 		}
 	}
-	return selected
+	return selected, weight
 }
 
 func (p *pool) getKeyspace() kv.KeyspaceID { return p.clients[0].GetStatus().Keyspace }
