@@ -247,6 +247,10 @@ func (s *Scheduler[T]) hasRoom(f *flow[T]) bool {
 	}
 	slotCount, sweepCount := s.getLimits(f.class)
 	share := slotCount / min(2*max(s.usedGroupCount, 1), minSlotDivisor)
+	if f.class.isSlow() {
+		// A sixteenth would be a few locks for each round trip to a distant cluster.
+		share = slotCount / 2
+	}
 	return f.runningCost < max(share, sweepCount*max(f.previousCost, f.finishedCost))
 }
 

@@ -19,7 +19,7 @@ const (
 	// The bytes that a reply only might have count as 1/unlikelyByteDivisor.
 	unlikelyByteDivisor = 5
 	// rangeTime allows for the keys that the writes in progress add to a range after its estimate.
-	rangeTime = 100 * time.Microsecond
+	rangeTime = 50 * time.Microsecond
 
 	// maxSampleCount bounds the keys of one op that an estimate visits for their sizes.
 	maxSampleCount = 256

@@ -71,3 +71,25 @@ func TestEstimateOfARevocationFollowsTheLeasesKeys(t *testing.T) {
 	store.DeleteLeaseKeys(leaseID, NoEvents)
 	requireTime(leaseID, 0)
 }
+
+func BenchmarkEstimateWrite(b *testing.B) {
+	store := New()
+	for index := range 200_000 {
+		putKey(b, store, formatWideKey(index), "value")
+	}
+	put := makePut([]byte("key"), "value")
+	guard := func(keys kv.KeyRange) kv.Op {
+		return kv.Op{Txn: &kv.TxnRequest{
+			If: []kv.Compare{{Keys: keys}}, Then: []kv.Op{put}, Else: []kv.Op{{Range: &kv.RangeRequest{Keys: keys}}},
+		}}
+	}
+	for name, op := range map[string]kv.Op{
+		"put": put, "compare and swap": guard(kv.KeyRange{Key: formatWideKey(7)}), "range": guard(kv.Prefix("k01")),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				store.EstimateWrite(&op)
+			}
+		})
+	}
+}
