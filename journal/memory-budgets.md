@@ -76,7 +76,8 @@ With the clients' allowance, a relay's connection took the shared mutex three ti
 ## Left
 
 - The pools have fixed sizes, because the largest reply must fit. A gateway holds a reply or an event in up to three forms and is charged for one.
-- The smallest reservation goes first, so a reply near 512 MiB waits for as long as other clients hold a quarter of the pool.
+- The smallest reservation goes first, until a larger one is [overdue](bugs/bug-large-reply-starves.md).
 - Not charged: gRPC errors that a client does not read, and a partly received message of a watch or keepalive stream. Only the 65,536 streams of a connection bound them.
   A stream is charged 4 KiB, which is less than it takes, so that clients with a stream for each watch still fit at the planned load.
+  A [count](bugs/bug-unbounded-streams-and-uploads.md) now bounds the rest.
 - A gateway's clients share eight connections to the nodes, so one client's large revision delays the others' events while it is sent.

@@ -39,7 +39,7 @@ groups waited 1.0 s, and the greedy group 2.6 s just after the overload. The old
 
 - We own flow control and GOAWAY. The tests cover both with single frames, and the clients in Go, Node.js and Python and an HTTP/2 proxy run against it. h2spec later found [missing checks](bugs/bug-malformed-http2-requests.md).
 - A backlog now takes server memory, so past 128 MiB a connection's further calls are refused, where they used to wait in the client.
-- A client that stalls inside 1,024 requests holds the shared slots, and leaves each other lane its 4 until the budget evicts it.
+- A client that stalls inside 1,024 requests holds the shared slots, and leaves each other lane its 4 until the budget evicts it. Uploads now have [their own](bugs/bug-unbounded-streams-and-uploads.md).
 - Handlers cannot send metadata. None of etcd's does.
 
 Its gain in CPU time is in [shared-watches.md](shared-watches.md).

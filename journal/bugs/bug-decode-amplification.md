@@ -8,9 +8,10 @@
 
 **Fix.** Our decoder reserves memory before each allocation. An etcd message is measured by a scan of its fields, and reserved before
 it is decoded. Renewals and session messages get 16 times their size with or without room, which covers every valid one. The peaks
-became 1,002 and 699 MiB. Replication calls still use no pool.
+became 1,002 and 699 MiB. Replication calls were added later. They have a pool of 1 GiB, which no client can fill, and
+reserve a quarter of their size at a time, to spare a seed the budget's mutex.
 
 **Cost.** An etcd request is scanned twice. Fewer transactions with thousands of operations fit into the pool at once.
 
 **Test.** `TestRequestIsNotDecodedWithoutRoomForItsStructs` in `internal/wire/etcdapi`;
-`TestMessageIsNotDecodedWithoutRoomForItsStructs` in `internal/wire`.
+`TestMessageIsNotDecodedWithoutRoomForItsStructs` and `TestReplicationCallIsNotDecodedWithoutRoomForItsStructs` in `internal/wire`.
