@@ -26,8 +26,11 @@ func (s *Store) HasLargeRevision(keys kv.KeyRange, after, through kv.Revision) b
 func SampleLargeRevision(
 	changeCount int, through kv.Revision, examineChange func(index int) (revision kv.Revision, isMatch bool),
 ) bool {
+	if changeCount < LargeRevisionLength {
+		return false
+	}
 	var current kv.Revision
-	for index, matchCount := 0, 0; changeCount >= LargeRevisionLength && index < changeCount; index += samplingInterval {
+	for index, matchCount := 0, 0; index < changeCount; index += samplingInterval {
 		revision, isMatch := examineChange(index)
 		if revision != current {
 			if revision > through || index >= maxScanLength+samplingInterval {

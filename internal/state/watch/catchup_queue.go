@@ -24,7 +24,8 @@ type catchUpLane struct {
 	kind      scanKind
 }
 
-// catchUpQueue serves the lanes of a kind round robin, and the streams of each in order. A stream is in a lane at most once.
+// catchUpQueue serves the lanes of a kind round robin, and the streams of each in order. A stream is in a lane at
+// most once.
 type catchUpQueue struct {
 	mutex   sync.Mutex
 	streams map[catchUpLane][]*Stream
