@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/harness/scenario"
 	"github.com/zorvanne/cutover/internal/harness/workload"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/kv"
 )
 
@@ -78,6 +80,23 @@ func (r *run) deleteBulkKeys(ctx context.Context, keyCount scenario.Count) {
 	}
 }
 
+func isFillQuota(event scenario.Event) bool { return event.Action == scenario.EventFillQuota }
+
+var discardPattern = regexp.MustCompile(`cutover recover --discard (\d+)-(\d+)`)
+
+// discardUnreplayedWrites follows the advice in refusal, in a scenario with fill_quota. A source that fills during a
+// rollback takes over without the writes that it has refused. The checker fails the run if one was acknowledged.
+func (r *run) discardUnreplayedWrites(ctx context.Context, s *site, refusal error) {
+	step := core.Step{Action: core.ActionRecover}
+	if match := discardPattern.FindStringSubmatch(refusal.Error()); match != nil && r.scenario.HasEvent(isFillQuota) {
+		_, err := fmt.Sscan(match[1]+" "+match[2], &step.Discard.First, &step.Discard.Last)
+		if err == nil {
+			_, err = r.monitor.Orchestrator.RunStep(ctx, s.Name, step, func(core.Progress) {})
+		}
+		r.progress.printLine("%s returned %v", match[0], err)
+	}
+}
+
 // fillQuota raises the alarm of the cluster target, at once if that runs, until end is called.
 func (r *run) fillQuota(ctx context.Context, target string) (end func() error, _ error) {
 	index := workload.SourceIndex
@@ -99,7 +118,7 @@ func (r *run) fillQuota(ctx context.Context, target string) (end func() error, _
 // maintainAlarms keeps each cluster's alarm equal to its events until ctx ends. A cluster may be down when one starts
 // or ends, and a snapshot carries the alarm to the other cluster.
 func (r *run) maintainAlarms(ctx context.Context) {
-	if r.scenario.HasEvent(func(event scenario.Event) bool { return event.Action == scenario.EventFillQuota }) {
+	if r.scenario.HasEvent(isFillQuota) {
 		wakeup.RunEvery(ctx, memberIdleTimeout/4, func() {
 			r.updateAlarm(ctx, workload.SourceIndex)
 			r.updateAlarm(ctx, workload.TargetIndex)

@@ -23,14 +23,20 @@ import (
 	"github.com/zorvanne/cutover/kv"
 )
 
-// memberIdleTimeout is how long an etcdReader waits for a member before it tries the next.
-const memberIdleTimeout = time.Second
+// An etcdReader waits memberIdleTimeout for a member before it tries the next. That doubles with each attempt without
+// progress, because a large revision takes longer, and each new watch of it stalls its member.
+const (
+	memberIdleTimeout    = time.Second
+	maxMemberIdleTimeout = 16 * time.Second
+)
 
 // etcdReader reads one etcd cluster with etcd's own client, past the gateways and the code under test.
 type etcdReader struct {
 	// members and watchers are parallel to the cluster's endpoints. A v2 target has no members.
 	members  []*clientv3.Client
 	watchers []func(context.Context)
+	// idleTimeout belongs to recordHistory.
+	idleTimeout time.Duration
 
 	mutex sync.Mutex
 	// histories has an element for each cluster id, oldest first.
@@ -68,16 +74,17 @@ func newEtcdReader(ctx context.Context, planned plan.Cluster, dialNode network.D
 // recordHistory watches all keys until ctx ends.
 func (e *etcdReader) recordHistory(ctx context.Context) {
 	for index := 0; ctx.Err() == nil; index++ {
+		e.idleTimeout = min(max(2*e.idleTimeout, memberIdleTimeout), maxMemberIdleTimeout)
 		e.watchers[index%len(e.watchers)](ctx)
 		wakeup.Sleep(ctx, statusInterval)
 	}
 }
 
-// watchMember returns once member has failed, or has been unresponsive for memberIdleTimeout.
+// watchMember returns once member has failed, or has been unresponsive for e.idleTimeout.
 func (e *etcdReader) watchMember(ctx context.Context, member *clientv3.Client) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timer := time.AfterFunc(memberIdleTimeout, cancel)
+	timer := time.AfterFunc(e.idleTimeout, cancel)
 	defer timer.Stop()
 	cursor, err := member.Get(ctx, cursorKey)
 	if err != nil {
@@ -102,7 +109,7 @@ func (e *etcdReader) watchMember(ctx context.Context, member *clientv3.Client) {
 			} else if response.Header.GetClusterId() != recorded.clusterID {
 				return
 			}
-			timer.Reset(memberIdleTimeout)
+			e.recordProgress(timer)
 			e.mutex.Lock()
 			for _, event := range response.Events {
 				recorded.addEvent(event)
@@ -110,6 +117,11 @@ func (e *etcdReader) watchMember(ctx context.Context, member *clientv3.Client) {
 			e.mutex.Unlock()
 		}
 	}
+}
+
+func (e *etcdReader) recordProgress(timer *time.Timer) {
+	e.idleTimeout = memberIdleTimeout
+	timer.Reset(e.idleTimeout)
 }
 
 func (e *etcdReader) selectHistory(clusterID uint64) *etcdHistory {

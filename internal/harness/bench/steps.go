@@ -141,6 +141,7 @@ func (r *run) completeStep(ctx context.Context, s *site, step scenario.Step) err
 			r.progress.printLine("%v", err)
 		}
 		previous = err
+		r.discardUnreplayedWrites(ctx, s, err)
 		if !wakeup.Sleep(ctx, time.Until(issuedAt.Add(reissueInterval))) {
 			return fmt.Errorf("not complete after %v s: %w", step.Timeout, err)
 		}

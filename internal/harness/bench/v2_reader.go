@@ -27,7 +27,7 @@ func newV2Reader(planned plan.Cluster, dial network.DialFunc) *etcdReader {
 func (e *etcdReader) watchNode(ctx context.Context, address string, dial network.DialFunc) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	timer := time.AfterFunc(memberIdleTimeout, cancel)
+	timer := time.AfterFunc(e.idleTimeout, cancel)
 	defer timer.Stop()
 	session, err := wire.DialSession(ctx, codec.V2, address, kv.Hello{Client: 1, Unmanaged: true}, dial)
 	if err != nil {
@@ -69,7 +69,7 @@ func (e *etcdReader) recordUpdates(ctx context.Context, session kv.Session, reco
 		}
 		e.mutex.Lock()
 		for _, watch := range update.Watches {
-			timer.Reset(memberIdleTimeout)
+			e.recordProgress(timer)
 			for _, event := range watch.Events {
 				recorded.addEvent(encodeEvent(event))
 			}

@@ -91,12 +91,14 @@ func (f *observedStatus) checkTakeoverIsPossible() *refusal {
 	return nil
 }
 
+func hasSpaceAlarm(status *replication.Status) bool { return status.Adapter.HasSpaceAlarm }
+
 func (f *observedStatus) checkDatabaseHasSpace() *refusal {
 	if status := f.primary.getSpaceStatus(); status.IsDatabaseFull() {
 		return refuseTemporarily(databaseRemedy, "%s, so puts, lease grants and locks are refused",
 			f.primary.describeDatabaseSize())
 	}
-	if f.primary.countNodes(func(status *replication.Status) bool { return status.Adapter.HasSpaceAlarm }) > 0 {
+	if f.primary.countNodes(hasSpaceAlarm) > 0 {
 		return refuseTemporarily("delete keys and compact, then etcdctl defrag and etcdctl alarm disarm on its members",
 			"cluster %s has etcd's NOSPACE alarm, so puts, lease grants and locks are refused", f.primary.Name)
 	}
@@ -123,6 +125,10 @@ func (f *observedStatus) checkDisksHaveSpace() *refusal {
 func (f *observedStatus) checkDatabaseHeadroom() *refusal {
 	if !f.primary.getSpaceStatus().IsDatabaseFull() && f.primary.isDatabaseNearlyFull() {
 		return refuseTemporarily(databaseRemedy, "%s", f.primary.describeDatabaseSize())
+	}
+	if !f.isStandalone() && f.standby.countNodes(hasSpaceAlarm) > 0 {
+		return refuseTemporarily("etcdctl defrag or a higher --quota-backend-bytes, then etcdctl alarm disarm",
+			"cluster %s has etcd's NOSPACE alarm, so it replays nothing", f.standby.Name)
 	}
 	return nil
 }

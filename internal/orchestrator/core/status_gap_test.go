@@ -70,7 +70,9 @@ func TestRollbackCompletesWithoutTheTargetsStatuses(t *testing.T) {
 func TestAdapterReportsRaiseAlerts(t *testing.T) {
 	for expected, report := range map[AlertKind]replication.AdapterStatus{
 		AlertDatabaseFull: {HasSpaceAlarm: true},
-		AlertGatewayDown:  {GatewayProblem: `gateway "first" does not reach cluster new`},
+		// The standby has the alarm too.
+		AlertDatabaseNearlyFull: {HasSpaceAlarm: true},
+		AlertGatewayDown:        {GatewayProblem: `gateway "first" does not reach cluster new`},
 	} {
 		s := newSimulation(t, 1)
 		s.runSteps("seed")
