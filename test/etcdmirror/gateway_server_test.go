@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -19,6 +21,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/gateway/etcdgateway"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/state/lease"
@@ -26,21 +29,21 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// startGatewayServer returns a client of a new gateway. isStalled reports whether a write of that gateway to side must
-// wait until it is cancelled.
+// startGatewayServer returns a client of a new gateway. isStalled reports whether a transaction of that gateway to side
+// must wait until it is cancelled.
 func (s *realSite) startGatewayServer(isStalled func(protocol.Side, *pb.TxnRequest) bool) *clientv3.Client {
 	config := etcdgateway.Config{Migration: migrationID, Logger: slog.New(slog.DiscardHandler)}
 	for _, side := range sides {
-		stallWrites := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
+		stallTxns := func(ctx context.Context, method string, request, response any, connection *grpc.ClientConn,
 			invoke grpc.UnaryInvoker, options ...grpc.CallOption,
 		) error {
-			if txn, isTxn := request.(*pb.TxnRequest); isTxn && !protocol.IsReadOnly(txn) && isStalled(side, txn) {
+			if txn, isTxn := request.(*pb.TxnRequest); isTxn && isStalled(side, txn) {
 				<-ctx.Done()
 			}
 			return invoke(ctx, method, request, response, connection, options...)
 		}
 		client, err := etcd.NewClient(s.clusters[side].addresses, insecure.NewCredentials(),
-			grpc.WithUnaryInterceptor(stallWrites))
+			grpc.WithUnaryInterceptor(stallTxns))
 		testsupport.RequireNoError(s.tb, err)
 		s.tb.Cleanup(client.Close)
 		config.Clients[side] = client
@@ -63,8 +66,8 @@ func TestWritesThatWaitForAFormerPrimaryEndAndFreeTheirSlots(t *testing.T) {
 	s.startBridge()
 	s.handOver()
 	var stalledCount, endedCount atomic.Int64
-	client := s.startGatewayServer(func(side protocol.Side, _ *pb.TxnRequest) bool {
-		return side == protocol.Target && stalledCount.Add(1) > 0
+	client := s.startGatewayServer(func(side protocol.Side, txn *pb.TxnRequest) bool {
+		return side == protocol.Target && !protocol.IsReadOnly(txn) && stalledCount.Add(1) > 0
 	})
 	s.startTasks(slotCount, func(ctx context.Context, _ int) {
 		_, _ = client.Put(ctx, "key", "stalled")
@@ -102,6 +105,31 @@ func TestGatewayRaisesAShortTTL(t *testing.T) {
 	testsupport.RequireNoError(t, err)
 	if granted.TTL != lease.MinTTLSeconds {
 		t.Errorf("the TTL is %d s, expected %d s", granted.TTL, lease.MinTTLSeconds)
+	}
+}
+
+func TestLargeReplyIsReservedBeforeItIsReceived(t *testing.T) {
+	const keyCount = 20
+	s := startRealSite(t, 1)
+	for index := range keyCount {
+		_, err := s.gateway.Txn(t.Context(), newTxn(newPut(fmt.Sprint("key", index), strings.Repeat("v", 1<<20), 0)))
+		testsupport.RequireNoError(t, err)
+	}
+	var mutex sync.Mutex
+	var reservedBytes []int64
+	client := s.startGatewayServer(func(_ protocol.Side, txn *pb.TxnRequest) bool {
+		if string(txn.Success[0].GetRequestRange().GetKey()) == "key" {
+			mutex.Lock()
+			defer mutex.Unlock()
+			reservedBytes = append(reservedBytes, budget.ProcessSet.Clients.GetUsage().Used[budget.Replies])
+		}
+		return false
+	})
+	response, err := client.Get(t.Context(), "key", clientv3.WithPrefix())
+	testsupport.RequireNoError(t, err)
+	if len(response.Kvs) != keyCount || len(reservedBytes) != 2 || reservedBytes[1] < keyCount<<20 {
+		t.Errorf("%d keys were read with the reservations %v, expected %d and a second attempt with room for them",
+			len(response.Kvs), reservedBytes, keyCount)
 	}
 }
 

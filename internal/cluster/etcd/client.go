@@ -85,9 +85,9 @@ func NewClient(addresses []string, transportCredentials credentials.TransportCre
 	return client, nil
 }
 
-func (c *Client) invoke(ctx context.Context, method string, request, response any) error {
+func (c *Client) invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
 	return c.callMember(ctx, func(ctx context.Context, selected *member) error {
-		return selected.Invoke(ctx, method, request, response)
+		return selected.Invoke(ctx, method, request, response, options...)
 	})
 }
 
@@ -126,7 +126,11 @@ func (c *Client) sendTxn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRe
 		return c.sendV2Txn(ctx, request)
 	}
 	var response pb.TxnResponse
-	return &response, c.invoke(ctx, pb.KV_Txn_FullMethodName, request, &response)
+	var options []grpc.CallOption
+	if limitBytes := getReplyLimit(ctx); limitBytes != 0 {
+		options = append(options, grpc.MaxCallRecvMsgSize(max(limitBytes, minEtcdReplyLimit)))
+	}
+	return &response, c.invoke(ctx, pb.KV_Txn_FullMethodName, request, &response, options...)
 }
 
 // Grant implements Cluster.

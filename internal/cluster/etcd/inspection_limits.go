@@ -8,13 +8,10 @@ import (
 	"regexp"
 	"slices"
 	"sort"
-	"strconv"
 	"strings"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
@@ -34,10 +31,7 @@ const (
 // memberLimits holds the values of a member's flags. quotaBytes is 0 if it is unknown.
 type memberLimits struct{ quotaBytes, requestBytes, operationCount int64 }
 
-var (
-	messageLimitPattern = regexp.MustCompile(`larger than max \(\d+ vs\. (\d+)\)`)
-	retentionPattern    = regexp.MustCompile(`(?:^| )--?auto-compaction-retention[= ](\S+)`)
-)
+var retentionPattern = regexp.MustCompile(`(?:^| )--?auto-compaction-retention[= ](\S+)`)
 
 // readLimits finds the limits with reads that exceed them, because etcd reports none but the quota.
 func (i *inspection) readLimits(ctx context.Context, side protocol.Side) error {
@@ -62,12 +56,10 @@ func (m *member) probeRequestBytes(ctx context.Context) (int64, error) {
 	defer cancel()
 	request := &pb.RangeRequest{Key: make([]byte, maxProbedRequestBytes+grpcOverheadBytes), Serializable: true}
 	_, err := pb.NewKVClient(m).Range(ctx, request)
-	match := messageLimitPattern.FindStringSubmatch(status.Convert(err).Message())
-	if status.Code(err) != codes.ResourceExhausted || match == nil {
-		return maxProbedRequestBytes, err
+	if _, limit, isRefusal := ParseSizeRefusal(err); isRefusal {
+		return limit - grpcOverheadBytes, nil
 	}
-	limit, err := strconv.ParseInt(match[1], 10, 64)
-	return limit - grpcOverheadBytes, err
+	return maxProbedRequestBytes, err
 }
 
 // probeOperationCount fills the branch that does not run.

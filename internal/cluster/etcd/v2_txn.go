@@ -49,6 +49,7 @@ func (c *Client) sendV2Txn(ctx context.Context, txn *pb.TxnRequest) (*pb.TxnResp
 		return nil, etcdapi.EncodeError(err)
 	}
 	if !request.IsWrite() {
+		request.MaxReplyBytes = int64(getReplyLimit(ctx))
 		return c.callV2Node(ctx, request)
 	}
 	request.ID = c.v2Writers.acquireID()

@@ -62,6 +62,11 @@ func (c *Call) Do(ctx context.Context, request *kv.Request, do DoFunc) (*kv.Resp
 		if err == nil || index == len(readLimits)-1 || !errors.Is(err, kv.ErrReplyTooLarge) {
 			return response, err
 		}
+		if sized, isSized := errors.AsType[*ReplySizeError](err); isSized {
+			for index+2 < len(readLimits) && readLimits[index+1] < sized.Size {
+				index++
+			}
+		}
 		// A hedged copy of the last attempt may still be encoding request.
 		request = new(*request)
 		if err := convertToMonotonic(ctx, request, do); err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/flow/budget"
 	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/kv"
@@ -77,6 +78,9 @@ func (s *service) Do(ctx context.Context, request *kv.Request) (*kv.Response, er
 		}
 		defer used.release()
 	}
+	if used == s.readSlots {
+		ctx = etcd.WithReplyLimit(ctx, request.GetMaxReplyBytes())
+	}
 	sendTime, epoch := time.Now(), s.gateway.GetEpoch()
 	response, err := s.executeRequest(ctx, request)
 	if used != nil && err == nil {
@@ -89,6 +93,9 @@ func (s *service) Do(ctx context.Context, request *kv.Request) (*kv.Response, er
 		if isMeasured && isUnanswered && (!errors.Is(ctx.Err(), context.Canceled) || time.Since(start) >= maxSlotWait) {
 			s.failedCount.Add(1)
 			s.failureLog.Do(func() { s.logger.Warn("a request got no answer from etcd", "error", err) })
+		}
+		if size, _, isRefusal := etcd.ParseSizeRefusal(err); isRefusal && used == s.readSlots {
+			return nil, &budget.ReplySizeError{Err: converted, Size: size}
 		}
 		return nil, converted
 	}
