@@ -82,3 +82,12 @@ duration of the last listing, between 0.25 and 2 s, and does not sleep.
 | Follow the anchors by a watch | Not built. Older releases report no progress for a range, so each bridge would get all events, and a lagging watch would hide a short lease. |
 
 So each bridge still reads all anchors up to four times a second. The director's pass over all leases is unchanged: it runs beside the bridges' and the clients' renewals.
+
+## The read of a renewal
+
+A renewal cannot do without a read that starts after its request. A former primary still holds a lease that a client has
+revoked on the new one, and answers its renewal. Only the epoch and the anchor tell that apart, and a cached read would
+call the lease alive after that revocation has been acknowledged. `TestRenewalWaitsForNoRead` is an expected failure.
+
+With anchors there were three such reads of the primary in sequence. The last two are now one, so with reads of 1 s a
+renewal takes 2.04 s instead of over 3 s in the simulation. The first keeps a client from extending an ended lease.

@@ -58,8 +58,8 @@ random restart of the orchestrator.
 
 ## What remains
 
-A bulk write whose response no gateway gets (a direct write, a lease's end, or a caller that has timed out) is known
-only once the gateway's watch delivers it. If that takes over 1 s, the source is detached and later reattached.
+A bulk write whose response no gateway got was known only once the gateway's watch had delivered it, which could take
+over 1 s. [A revision that the watch lacks](bugs/bug-unseen-bulk-write-causes-detach.md) now counts as one.
 
 ## Measurements of `stock-etcd-kills.yaml`
 

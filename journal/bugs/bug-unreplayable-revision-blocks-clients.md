@@ -4,6 +4,8 @@
 
 **Fix.** A gateway reports a bulk write only for 100 µs for each of its keys, ten times the measured cost. That also bounds the wait for bridges that have stopped.
 
-**Not built:** a report from the bridge that it has given up. The orchestrator polls no bridge of an etcd site, so a revision of 100,000 keys that cannot be replayed still costs about 11 s.
+That still cost 11 s for 100,000 keys, and the orchestrator polls no bridge of an etcd site. So the bridge now stops the standby's cursor, as a takeover does, which gateways and the orchestrator both read. The standby needs a seed either way, and can still take over.
 
-**Test.** `TestBulkWriteIsReportedOnlyForAsLongAsItsKeysCanTake`.
+Its test found another fault: a detach for a stray revision was decided although the target had stopped 300 ms earlier. It now needs an answer of the target within that time.
+
+**Tests.** `TestBulkWriteIsReportedOnlyForAsLongAsItsKeysCanTake`, `TestUnreplayableRevisionIsGivenUpAtOnce` and `TestSourceTakesOverAfterAnUnreplayableRevision`.
