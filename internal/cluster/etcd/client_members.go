@@ -27,6 +27,8 @@ const (
 	stallTimeout = 300 * time.Millisecond
 	// After idleTimeout its calls are cancelled too, if another member answers.
 	idleTimeout = time.Second
+	// maxApplyDuration replaces it for a leader that runs, and through which the other member has read.
+	maxApplyDuration = 30 * time.Second
 	// abandonDelay lets the answers that are already on their way arrive, before a member's calls are cancelled.
 	abandonDelay = 200 * time.Millisecond
 	// statusInterval separates two reads of a member's status in one term.
@@ -48,6 +50,8 @@ type member struct {
 	isProbing           bool
 	// idleSince is the later of the last answer and the first call after it, or zero if none is known to wait.
 	idleSince time.Time
+	// runningTime is that of the last answer to a health check, which only a slow probe causes.
+	runningTime time.Time
 	// confirmedTime is the start of the last successful probe.
 	confirmedTime time.Time
 	// status is nil before the first successful probe.
@@ -83,6 +87,14 @@ func (m *member) admitRelease(ctx context.Context, version string) error {
 
 func (m *member) isUnresponsive(now time.Time, timeout time.Duration) bool {
 	return !m.idleSince.IsZero() && now.Sub(m.idleSince) >= timeout
+}
+
+// isApplying reports whether m is only behind with its apply, given the status of another member whose linearizable
+// read began at start. A leader finishes a large write after its followers, because it also has the watches and the
+// reply. A v2 follower names its leader otherwise, so it never matches.
+func (m *member) isApplying(start time.Time, other *pb.StatusResponse) bool {
+	return m.isHealthy && other.Leader == m.status.Header.MemberId && other.RaftTerm == m.status.RaftTerm &&
+		start.Sub(m.runningTime) < idleTimeout-probeInterval && !m.isUnresponsive(start, maxApplyDuration)
 }
 
 func (m *member) isUsable(now time.Time) bool {
@@ -179,6 +191,7 @@ func (s *memberSet) runProbes(ctx context.Context, probed *member) {
 		probed.recordCall(start)
 		s.mutex.Unlock()
 		probeContext, cancel := context.WithTimeout(ctx, callTimeout)
+		healthChecks := time.AfterFunc(stallTimeout, func() { s.checkWhileProbing(probeContext, probed) })
 		header, err := probed.readHeader(probeContext)
 		if errors.Is(err, rpctypes.ErrGRPCLeaderChanged) {
 			header, err = probed.readHeader(probeContext) // The new term decides whether its calls are lost.
@@ -191,6 +204,7 @@ func (s *memberSet) runProbes(ctx context.Context, probed *member) {
 				err = probed.admitRelease(probeContext, status.Version)
 			}
 		}
+		healthChecks.Stop()
 		cancel()
 		if err != nil && time.Since(start) >= callTimeout && probed.checkHealth(ctx) == nil {
 			err = fmt.Errorf("%w: %w", errBusy, err)
@@ -200,6 +214,17 @@ func (s *memberSet) runProbes(ctx context.Context, probed *member) {
 			status, delay = nil, failedProbeDelay
 		}
 		s.recordProbe(probed, start, statusHeader, status, err)
+	}
+}
+
+// checkWhileProbing sends health checks until ctx, that of a slow probe, ends.
+func (s *memberSet) checkWhileProbing(ctx context.Context, probed *member) {
+	for isProbing := true; isProbing; isProbing = wakeup.Sleep(ctx, probeInterval) {
+		if probed.checkHealth(ctx) == nil {
+			s.mutex.Lock()
+			probed.runningTime = time.Now()
+			s.mutex.Unlock()
+		}
 	}
 }
 
@@ -233,7 +258,7 @@ func (s *memberSet) recordProbe(probed *member, start time.Time, header *pb.Resp
 	probed.leaderHeader = header
 	probed.isHealthy, probed.status, s.contactTime = true, status, time.Now()
 	for _, other := range s.members {
-		if other.isUnresponsive(start, idleTimeout-probeInterval) {
+		if other.isUnresponsive(start, idleTimeout-probeInterval) && !other.isApplying(start, status) {
 			other.markFailed()
 		}
 	}

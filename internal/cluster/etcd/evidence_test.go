@@ -173,4 +173,30 @@ func TestLongApplyKeepsItsCall(t *testing.T) {
 	defer cancel()
 	_, err = client.Txn(ctx, &pb.TxnRequest{})
 	testsupport.RequireNoError(t, err)
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	if client.members[0].runningTime.IsZero() {
+		t.Error("the member has answered no health check during its slow probe")
+	}
+}
+
+func TestLeaderKeepsItsCallsWhileItAppliesAfterItsFollower(t *testing.T) {
+	now := time.Now()
+	for name, test := range map[string]struct {
+		leaderID             uint64
+		idleAge, healthAge   time.Duration
+		expectsHealthyLeader bool
+	}{
+		"applying": {1, 5 * time.Second, 0, true}, "deposed": {3, 5 * time.Second, 0, false},
+		"unreachable": {1, 5 * time.Second, time.Second, false}, "hung": {1, maxApplyDuration, 0, false},
+	} {
+		leader, follower := &member{isHealthy: true, cancelCalls: func() {}, idleSince: now.Add(-test.idleAge),
+			runningTime: now.Add(-test.healthAge), status: &pb.StatusResponse{Header: newScriptedHeader()}}, &member{}
+		members := &memberSet{members: []*member{leader, follower}, probed: make(chan struct{})}
+		header := &pb.ResponseHeader{MemberId: 2}
+		members.recordProbe(follower, now, header, &pb.StatusResponse{Header: header, Leader: test.leaderID}, nil)
+		if leader.isHealthy != test.expectsHealthyLeader {
+			t.Errorf("%s: the leader keeps its calls: %t, expected the opposite", name, leader.isHealthy)
+		}
+	}
 }

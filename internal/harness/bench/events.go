@@ -134,7 +134,9 @@ func (r *run) startEvent(ctx, eventCtx context.Context, e *event, processes test
 	case e.Action == scenario.EventFillQuota:
 		end, err = r.fillQuota(ctx, e.Target)
 	case e.Action == scenario.EventBulkDelete:
-		r.events.Go(func() { r.deleteBulkKeys(ctx, e.KeyCount) })
+		// etcd applies no other write meanwhile, so the delete is a fault, which lasts until its answer.
+		record.OpensFaultWindow = true
+		end = func() error { r.deleteBulkKeys(ctx, e.KeyCount); return nil }
 	case e.HitsProcesses():
 		end, err = e.injectFault(processes)
 	case e.Action == scenario.EventLimitNetwork:

@@ -71,7 +71,7 @@ type Event struct {
 	Target string    `json:"target,omitempty"`
 	Start  time.Time `json:"start"`
 	End    time.Time `json:"end"`
-	// OpensFaultWindow is true for an event on a process or on cluster_link. The
+	// OpensFaultWindow is true for an event on a process or on cluster_link, and for a bulk_delete. The
 	// checker adds the 5 s after End. The window is on the first site, or on all
 	// sites if Target is "orchestrator".
 	OpensFaultWindow bool `json:"opens_fault_window"`
