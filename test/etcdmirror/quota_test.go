@@ -6,13 +6,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -65,4 +70,18 @@ func TestFullEtcdStaysFrozen(t *testing.T) {
 	if err := s.director.AcceptGeneration(t.Context(), protocol.Source, 1); !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
 		t.Errorf("the step returned %v, expected %v", err, rpctypes.ErrGRPCCorrupt)
 	}
+}
+
+func TestFullEtcdTakesAStepWithoutItsPeerAddresses(t *testing.T) {
+	site := startFullSource(t).describe()
+	connections, err := etcd.OpenSite(site, func(ctx context.Context, address string) (net.Conn, error) {
+		if slices.Contains(site.Source.Peers, address) {
+			return nil, syscall.ECONNREFUSED
+		}
+		return network.DialTCP(ctx, address)
+	})
+	testsupport.RequireNoError(t, err)
+	defer connections.Close()
+	err = (&etcd.Director{Site: connections.Site}).AcceptGeneration(t.Context(), protocol.Source, 1)
+	testsupport.ExpectFailure(t, "etcd-full-clusters", err != nil, "the step returned %v", err)
 }
