@@ -25,6 +25,10 @@ const (
 	MaxMessageBytes = MaxExtraPageCount*(PageBytes+maxRecordBytes+kv.MaxRequestBytes) + MaxPageBytes
 )
 
+// MinTTLSeconds outlasts the longest promised wait and a client's interval between renewals. A shorter TTL is raised to
+// it.
+const MinTTLSeconds = 5
+
 // MaxLeaseCount bounds the leases of a keyspace.
 const MaxLeaseCount = 1_000_000
 

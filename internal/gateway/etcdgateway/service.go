@@ -14,7 +14,7 @@ import (
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/flow/budget"
-	"github.com/zorvanne/cutover/internal/state/lease"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/etcdapi"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -130,7 +130,7 @@ func (s *service) executeRequest(ctx context.Context, request *kv.Request) (*kv.
 		}
 		return &kv.Response{}, err
 	case request.Grant != nil:
-		ttl := max(request.Grant.TTLSeconds, lease.MinTTLSeconds)
+		ttl := max(request.Grant.TTLSeconds, replication.MinTTLSeconds)
 		granted, err := s.gateway.Grant(ctx, protocol.Lease{ID: int64(request.Grant.ID), TTL: ttl})
 		return &kv.Response{Leases: []kv.Lease{{ID: kv.LeaseID(granted.ID), TTLSeconds: granted.TTL}}}, err
 	case request.Revoke != nil:

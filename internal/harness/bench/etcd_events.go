@@ -63,8 +63,9 @@ func (r *run) preloadBulkKeys(ctx context.Context, s *site) error {
 	return nil
 }
 
-// deleteBulkKeys deletes one preloaded set of keyCount keys through a gateway.
-func (r *run) deleteBulkKeys(ctx context.Context, keyCount scenario.Count) {
+// deleteBulkKeys deletes one preloaded set of keyCount keys through a gateway. The delete may fail like any write
+// in a fault, but must not miss a key.
+func (r *run) deleteBulkKeys(ctx context.Context, keyCount scenario.Count) error {
 	ctx, cancel := context.WithTimeout(ctx, bulkDeleteTimeout)
 	defer cancel()
 	state, eventIndex, start := &r.etcdEvents, 0, time.Now()
@@ -72,12 +73,15 @@ func (r *run) deleteBulkKeys(ctx context.Context, keyCount scenario.Count) {
 		eventIndex++
 	}
 	deletion := &kv.DeleteRequest{Keys: kv.Prefix(getBulkPrefix(eventIndex))}
-	if response, err := r.sites[0].harness.Send(ctx, &kv.Request{Op: kv.Op{Delete: deletion}}); err != nil {
+	switch response, err := r.sites[0].harness.Send(ctx, &kv.Request{Op: kv.Op{Delete: deletion}}); {
+	case err != nil:
 		r.progress.printLine("the delete of %d keys failed: %v", keyCount, err)
-	} else {
-		r.progress.printLine("deleted %d keys in %.2f s", response.Result.Delete.DeletedCount,
-			time.Since(start).Seconds())
+	case response.Result.Delete.DeletedCount != int64(keyCount):
+		return fmt.Errorf("a bulk_delete removed %d keys, expected %d", response.Result.Delete.DeletedCount, keyCount)
+	default:
+		r.progress.printLine("deleted %d keys in %.2f s", keyCount, time.Since(start).Seconds())
 	}
+	return nil
 }
 
 func isFillQuota(event scenario.Event) bool { return event.Action == scenario.EventFillQuota }
@@ -134,7 +138,9 @@ func (r *run) updateAlarm(ctx context.Context, clusterIndex int) {
 	if !found || len(member.etcd.members) == 0 || leader.Adapter.HasSpaceAlarm == isFull {
 		return
 	}
-	request := &pb.AlarmRequest{Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarmMemberID, Alarm: pb.AlarmType_NOSPACE}
+	request := &pb.AlarmRequest{
+		Action: pb.AlarmRequest_DEACTIVATE, MemberID: alarmMemberID, Alarm: pb.AlarmType_NOSPACE,
+	}
 	if isFull {
 		request.Action = pb.AlarmRequest_ACTIVATE
 	}

@@ -136,7 +136,7 @@ func (r *run) startEvent(ctx, eventCtx context.Context, e *event, processes test
 	case e.Action == scenario.EventBulkDelete:
 		// etcd applies no other write meanwhile, so the delete is a fault, which lasts until its answer.
 		record.OpensFaultWindow = true
-		end = func() error { r.deleteBulkKeys(ctx, e.KeyCount); return nil }
+		end = func() error { return r.deleteBulkKeys(ctx, e.KeyCount) }
 	case e.HitsProcesses():
 		end, err = e.injectFault(processes)
 	case e.Action == scenario.EventLimitNetwork:

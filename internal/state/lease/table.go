@@ -22,9 +22,8 @@ import (
 )
 
 const (
-	// MinTTLSeconds outlasts the longest promised wait and a client's interval between renewals. A shorter TTL is
-	// raised to it.
-	MinTTLSeconds = 5
+	// MinTTLSeconds is that to which a shorter TTL is raised.
+	MinTTLSeconds = replication.MinTTLSeconds
 	// MinTTLSecondsBeforeVersion4 is etcd's minimum.
 	MinTTLSecondsBeforeVersion4 = 2
 	// MaxTTLSeconds is etcd's maximum.

@@ -234,8 +234,8 @@ func (s State) PlanPreparation(command replication.PrepareCommand) (*Step, error
 	return s.planCleanup(), nil
 }
 
-// PlanDrainEnd returns the step that lets the gateways revoke again. s is a primary in ModeDraining. The step and a seal
-// exclude each other, and a handover that is still due drains again.
+// PlanDrainEnd returns the step that lets the gateways revoke again. s is a primary in ModeDraining. The step and a
+// seal exclude each other, and a handover that is still due drains again.
 func (s State) PlanDrainEnd() *Step { return newStep(s, WorkNone, ModeSync) }
 
 func (s State) planPreparation(level replication.Preparation) (*Step, error) {
