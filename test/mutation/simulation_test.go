@@ -25,6 +25,10 @@ func TestEtcdMirrorSimulationCatchesEveryMutation(t *testing.T) {
 	requireCaught(t, "../etcdmirror", etcdMirrorMutations, "-violation")
 }
 
+func TestSpaceModelCatchesEveryMutation(t *testing.T) {
+	requireCaught(t, "../../internal/store/pressure", spaceMutations)
+}
+
 // writeOverlay returns the path of a file for go build's -overlay flag.
 func writeOverlay(t *testing.T, m mutation) string {
 	sourcePath, mutated := m.mutateSource(t)

@@ -39,7 +39,7 @@ func newImporter(t *testing.T, files *token.FileSet) types.Importer {
 func TestEveryMutationMatchesTheSourceAndHasNoTypeError(t *testing.T) {
 	files := token.NewFileSet()
 	config := types.Config{Importer: newImporter(t, files)}
-	for _, m := range slices.Concat(mutations, overloadMutations, etcdMirrorMutations) {
+	for _, m := range slices.Concat(mutations, overloadMutations, etcdMirrorMutations, spaceMutations) {
 		t.Run(m.name, func(t *testing.T) {
 			mutatedPath, mutated := m.mutateSource(t)
 			mutatedPackage, err := build.ImportDir(filepath.Dir(mutatedPath), 0)

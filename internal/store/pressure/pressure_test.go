@@ -119,7 +119,7 @@ func (n *modelNode) freeSpace(verdict Verdict, bandwidthBytes int64) {
 
 func TestUnlimitedOverwritesStayWithinMemoryAndDiskAndContinue(t *testing.T) {
 	const limitBytes, stepCount = 1024 * mebibyte, 20_000
-	for _, diskBytes := range []int64{4 * limitBytes, 100 * limitBytes} {
+	for _, diskBytes := range []int64{limitBytes * 9 / 4, 4 * limitBytes, 100 * limitBytes} {
 		for _, liveBytes := range []int64{mebibyte, limitBytes / 2, limitBytes * 9 / 10} {
 			for _, bandwidthBytes := range []int64{mebibyte, 50 * mebibyte} {
 				name := fmt.Sprintf("disk %d, keys %d, bandwidth %d", diskBytes, liveBytes, bandwidthBytes)
@@ -132,9 +132,13 @@ func TestUnlimitedOverwritesStayWithinMemoryAndDiskAndContinue(t *testing.T) {
 				var lateBytes int64
 				for step := range stepCount {
 					n.FreeDiskBytes, n.IsTrimBlocked = diskBytes-n.getDiskUsage(), n.UnsavedBytes > 0
-					if memoryBytes := n.HeldBytes + n.UnsavedBytes; n.FreeDiskBytes < 0 || memoryBytes > 2*limitBytes {
-						t.Fatalf("%s: step %d has %d bytes in memory and %d free on disk", name, step, memoryBytes,
-							n.FreeDiskBytes)
+					if n.FreeDiskBytes < 0 {
+						t.Errorf("at step %d with %s the disk overflows by %d bytes", step, name, -n.FreeDiskBytes)
+						break
+					}
+					if memoryBytes := n.HeldBytes + n.UnsavedBytes; memoryBytes > 2*limitBytes {
+						t.Errorf("at step %d with %s the memory overflows with %d bytes", step, name, memoryBytes)
+						break
 					}
 					verdict := Assess(n.Usage)
 					putBytes := min(max(0, rooms[step%2]/2), 100*mebibyte)
@@ -146,7 +150,7 @@ func TestUnlimitedOverwritesStayWithinMemoryAndDiskAndContinue(t *testing.T) {
 					n.freeSpace(verdict, bandwidthBytes)
 				}
 				if lateBytes < bandwidthBytes*stepCount/100 {
-					t.Errorf("%s: the second half accepted only %d bytes", name, lateBytes)
+					t.Errorf("at the end with %s the puts starve: the second half accepted %d bytes", name, lateBytes)
 				}
 			}
 		}
