@@ -20,7 +20,7 @@ A checkpoint starts once the log has grown by a quarter of the free space, and n
 A limit that follows the free space was rejected: another program's files on the leader would make it compact the history of the whole cluster.
 A refusal before the log was too, because a retry of an applied write must get its recorded reply.
 
-The election on full disks is not fixed. These designs were rejected on paper, and none was built:
+The election on full disks was not fixed at first. These designs were rejected on paper:
 
 | Design | Why not |
 |---|---|
@@ -30,6 +30,16 @@ The election on full disks is not fixed. These designs were rejected on paper, a
 | A vote that is not synced | A node that restarts could vote twice in one term. |
 | A full node erases itself and fetches a checkpoint | The disks of a cluster fill together, so a majority could erase the only copies. |
 
-No data is lost in either case, and both end when space is added.
+## Second attempt
 
-**Tests.** The scripts `full-disks-prevent-election.sh` and `own-log-fills-disk.sh` (10 MiB) are expected to fail. `TestPutsAreRefusedBeforeTheyFillTheDisk` and `TestCheckpointPrecedesALogThatWouldFillTheDisk` cover the two changes.
+[Puts now stop](../unfreed-space.md) while a quorum still has space, and refused ones reach the log without their values. That answers the first objection above, so [a reserve](full-disk-blocks-restart.md) was built.
+With every disk filled by another program, a leader is now elected, and reads and renewals continue. Equal disks of 32 and 64 MiB no longer stay full.
+
+Two cases remain. No data is lost in either, and both end when space is added.
+
+| Case | Why |
+|---|---|
+| Other files keep a quorum's disks full until deletes and renewals have used the 6 MiB for entries, or take the freed blocks. | A new leader must commit an entry, so it needs space on a quorum. No finite reserve outlasts that. |
+| One node's disk is smaller than the database that its peers accept: 10 MiB for 12 MB of history in the test. | It cannot store the log up to the compaction. The peers' checkpoints still hold that history, because they rewrite a base only to free 32 MiB, and it needs room for its old state beside them. |
+
+**Tests.** `TestFullDisksWithoutAReservePreventNoElection` and `TestNodeWhoseLogHasFilledItsDiskCatchesUp` are expected to fail. `TestFullDisksPreventNoElection`, `TestPutsAreRefusedBeforeTheyFillTheDisk` and `TestCheckpointPrecedesALogThatWouldFillTheDisk` cover the fixes.
