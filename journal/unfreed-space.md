@@ -42,3 +42,8 @@ Only the chosen design was built. The others failed on paper, or were corrected 
 
 **Wrong guess:** that a compaction frees what was deleted at its revision. Those keys stay in memory until the next one, and count for nothing in the database. That is why pressure also compacts.
 
+## Long runs
+
+Three nodes ran as processes, each in a cgroup of 1,536 MiB and on its own ext4 file system of 1,536 MiB, a loop device in memory. The default limit was then 369 MiB. `strace` delayed every fifth `fdatasync` by 10 ms.
+Eight writers overwrote 800 keys of 256 KiB without a pause, and waited 10 ms after a refusal. Half of them kept the value, which fills the store without log. The client compacted each second, and renewed a lease twice a second.
+One follower served a backup at 500 kB/s, which was started again whenever it ended. Resident memory and used disk were sampled every 100 ms. All processes shared 3 cores, at times with tests, so the rates are not those of a machine.
