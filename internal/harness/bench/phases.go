@@ -67,7 +67,7 @@ func (r *run) startTopology(ctx context.Context) (err error) {
 			Groups: r.scenario.GroupNames, Settings: r.scenario.Plan, TLS: r.options.TLS,
 			DefersTarget: r.scenario.DefersTarget(),
 			GatewayCount: int(r.scenario.GatewayCount), EtcdGroups: workload.ListEtcdGroups(r.scenario),
-			Cores: r.serverCores,
+			Cores: r.serverCores, RestoreDelay: r.scenario.RestoreDelay.Duration(),
 		}
 		if r.scenario.IsStockEtcd {
 			config.Etcd, config.ProxiesEtcd, config.Log = &r.options.Etcd, r.scenario.HasNodeNetworkFault(),

@@ -17,6 +17,8 @@ type Scenario struct {
 	SiteCount Count `yaml:"site_count"`
 	// IsStockEtcd makes both clusters unmodified etcd.
 	IsStockEtcd bool `yaml:"stock_etcd"`
+	// RestoreDelay is the time from the end of each snapshot of stock etcd to its restore.
+	RestoreDelay Seconds `yaml:"restore_delay_s"`
 	// GatewayCount is the number of dedicated gateways at each site.
 	GatewayCount Count `yaml:"gateway_count"`
 	// CompactionInterval is 0 for no periodic compaction.

@@ -100,6 +100,8 @@ func TestParseNamesTheLineOfAnError(t *testing.T) {
 		{"limits:", "gateway_count: 65\nlimits:", "line 21: gateway_count must be from 0 to 64"},
 		{"target: old_leader", "target: one_gateway", "gateway_count must be at least 1, because an event targets"},
 		{"limits:", "stock_etcd: true\nlimits:", "gateway_count must be at least 1 with stock_etcd"},
+		{"limits:", "restore_delay_s: 5\nlimits:", "line 21: restore_delay_s does not apply to a scenario without"},
+		{"limits:", "restore_delay_s: -1\nlimits:", "line 21: restore_delay_s must"},
 		{"steps:", "stock_etcd: true\nsteps:\n  - {action: cutover, target: all, timeout_s: 1}",
 			"line 17: steps[0] is cutover"},
 		{"client_count: 100", "client_count: 1, request_timeout_s: 0",

@@ -27,6 +27,8 @@ func (s *Scenario) validate(root cursor) {
 	err := s.checkGatewayCount()
 	root.getField("gateway_count").check(err == nil, "%v", err)
 	root.getField("compaction_interval_s").checkNotNegative(float64(s.CompactionInterval))
+	root.getField("restore_delay_s").checkNotNegative(float64(s.RestoreDelay))
+	root.getField("restore_delay_s").checkUnused(s.IsStockEtcd || s.RestoreDelay == 0, "a scenario without stock_etcd")
 
 	keyspaces := root.getField("keyspaces")
 	s.KeyspaceNames = keyspaces.listKeys()

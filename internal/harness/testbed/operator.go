@@ -32,6 +32,7 @@ const (
 type operator struct {
 	binary, directory string
 	plan              *plan.Plan
+	restoreDelay      time.Duration
 	// replaceCluster kills the members of one cluster, calls restore with them, and starts them.
 	replaceCluster func(siteIndex int, role Role, restore func([]Spec) error) error
 	log            func(format string, arguments ...any)
@@ -100,6 +101,9 @@ func (o *operator) restoreStandby(ctx context.Context, siteIndex int, instructio
 	}
 	if err := json.Unmarshal(output, &saved); err != nil {
 		return err
+	}
+	if !wakeup.Sleep(ctx, o.restoreDelay) {
+		return ctx.Err()
 	}
 	// A cluster is named after its role.
 	err = o.replaceCluster(siteIndex, Role(instruction.Cluster), func(members []Spec) error {

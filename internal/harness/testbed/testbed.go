@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -36,6 +37,8 @@ type Config struct {
 	// The target is started when a seed asks for it. Log, unless nil, gets a line for each such restore.
 	Etcd *EtcdPrograms
 	Log  func(format string, arguments ...any)
+	// RestoreDelay is the time from the end of each snapshot to its restore.
+	RestoreDelay time.Duration
 	// ProxiesEtcd lets Partition and Delay work on etcd members, at the cost of a proxy in this process.
 	ProxiesEtcd bool
 	// Cores, unless nil, holds the only cores that the processes run on.
@@ -109,7 +112,7 @@ func startProcesses(config Config, reportFailure func(error)) (*Testbed, error) 
 	}
 	if config.Etcd != nil {
 		o := operator{binary: config.Binary, directory: layout.directory, plan: t.Plan,
-			replaceCluster: t.replaceCluster, log: config.Log}
+			restoreDelay: config.RestoreDelay, replaceCluster: t.replaceCluster, log: config.Log}
 		if o.log == nil {
 			o.log = func(string, ...any) {}
 		}
