@@ -133,6 +133,22 @@ func TestLargeReplyIsReservedBeforeItIsReceived(t *testing.T) {
 	}
 }
 
+func TestReplyOfV2PassesEachLimitOfAGateway(t *testing.T) {
+	const keyCount = 3
+	s := startWholeSite(t, false, true)
+	s.runCommand("run")
+	client := s.connectClient(s.planned.ListGateways())
+	for index := range keyCount {
+		_, err := client.Put(t.Context(), fmt.Sprint("key", index), strings.Repeat("v", 1<<20))
+		testsupport.RequireNoError(t, err)
+	}
+	response, err := client.Get(t.Context(), "key", clientv3.WithPrefix())
+	testsupport.RequireNoError(t, err)
+	if len(response.Kvs) != keyCount {
+		t.Errorf("the range has %d keys, expected %d", len(response.Kvs), keyCount)
+	}
+}
+
 // newWideTxns returns transactions at etcd's default limit of operations, whose puts name leaseID.
 func newWideTxns(leaseID int64) []*pb.TxnRequest {
 	var puts, ranges, deletes []*pb.RequestOp
