@@ -40,7 +40,7 @@ func (l *loop) tickProgress() {
 		leader: l.replica.liveness.leader, appliedIndex: node.reads.appliedIndex.Load(),
 		delay: time.Duration(node.delay.Load()), space: *node.space.Load(),
 	}
-	own.isDiskStalled = node.GetLogWriteAge() > diskStallTimeout
+	own.isDiskStalled = isLogWriteStalled(node.GetLogWriteAge(), time.Duration(node.sharedSlowness.Load()))
 	l.replica.isDiskSlow = max(node.GetLogWriteAge(), time.Duration(node.logWriteDuration.Load())) >= slowThreshold
 	isBehind := l.replica.isBehind || node.recovery.isActive() || node.lacksCommittedEntries() || l.snapshots.isFetching
 	own.isReady = !isBehind && !l.replica.isDiskSlow

@@ -15,6 +15,12 @@ func getTickDivisor(electionCount int) uint64 {
 	return 1 << min(max(electionCount-1, 0), maxElectionBackoffShift)
 }
 
+// isLogWriteStalled reports whether a log write of the given age shows a fault of the disk. In an overload that the
+// members share, a write also waits for the CPU, before and after each of its system calls.
+func isLogWriteStalled(age, sharedSlowness time.Duration) bool {
+	return age > diskStallTimeout+2*sharedSlowness
+}
+
 // GetLogWriteAge returns for how long the log write in progress has lasted, or 0 if there is none.
 func (n *Node) GetLogWriteAge() time.Duration {
 	if start := n.logWriteStart.Load(); start != nil {

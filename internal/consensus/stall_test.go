@@ -106,3 +106,30 @@ func TestClusterWithSlowDisksRestarts(t *testing.T) {
 	c.setDiskLatency(2*electionTicks*tickInterval + 50*time.Millisecond)
 	c.startAll()
 }
+
+func TestSlowLogWriteInASharedOverloadCausesNoHandover(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, codec.V2, 3)
+	c.startAll()
+	leader := c.waitForLeader()
+	setDelays := func(delay time.Duration) {
+		for index := range c.nodes {
+			c.getProcess(index).SetDelay(delay, 0)
+		}
+		testsupport.WaitUntil(t, testTimeout, "the leader knows the delays", func() bool {
+			return c.getProcess(leader).GetState().SharedSlowness == delay
+		})
+	}
+	hasResigned := func() bool { return strings.Contains(c.nodes[leader].log.String(), "giving up leadership") }
+	setDelays(time.Minute)
+	c.nodes[leader].isDiskStalled.Store(true)
+	c.write(leader, 1)
+	time.Sleep(2 * diskStallTimeout)
+	if hasResigned() {
+		t.Fatal("the leader resigned for a log write that took less than the delay of all members")
+	}
+	setDelays(0)
+	testsupport.WaitUntil(t, testTimeout, "the leader resigns without the overload", hasResigned)
+	c.nodes[leader].isDiskStalled.Store(false)
+	c.verify()
+}

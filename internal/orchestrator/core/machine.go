@@ -96,6 +96,7 @@ type Machine struct {
 	sharedStallAt time.Time
 	// transientStallAt is when the gateways last reported a stall that needs no recovery.
 	transientStallAt time.Time
+	overload         overloadMemory
 	// generation is that of the reconciliation in progress.
 	generation replication.Generation
 	// observed is the latest watermark, which the log may still lack.
@@ -226,6 +227,7 @@ func (m *Machine) beginTick(input Input) *tick {
 		}
 	}
 	t.detectTransientStall()
+	t.source.isOverloaded = t.detectOverload()
 	sourceElecting, targetElecting := t.isElecting(t.source), t.isElecting(t.target)
 	t.electing = sourceElecting || targetElecting
 	t.source.isRewound, t.target.isRewound = t.detectRewind(t.source), t.detectRewind(t.target)

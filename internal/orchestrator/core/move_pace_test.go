@@ -15,7 +15,8 @@ func TestMoveIsNotSlowedByLatencyThatPrecedesIt(t *testing.T) {
 		id := s.submitStep("move billing")
 		s.runFor(8 * time.Second)
 		if route := s.getRoute("billing"); route.Home != "new" {
-			t.Fatalf("route is %+v 8s into a move that began %s after writes became slow, expected it done", route, lead)
+			t.Fatalf("route is %+v 8s into a move that began %s after writes became slow, expected it done", route,
+				lead)
 		}
 		s.expectOutcome(id, OutcomeDone)
 	}

@@ -63,6 +63,8 @@ type observedCluster struct {
 	latest *replication.Status
 	// isRewound is true if the cluster lacks changes that it once acknowledged. Only a tick sets it.
 	isRewound bool
+	// isOverloaded is the result of tick.detectOverload, for the source.
+	isOverloaded bool
 	// uncountedNodes may have clients that no status in recent shows. Only a tick sets it.
 	uncountedNodes []uncountedNode
 }

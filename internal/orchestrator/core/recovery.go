@@ -66,7 +66,7 @@ func (f *observedSite) getStallTimeout(stall time.Duration) time.Duration {
 	switch {
 	case isOneLost && (f.source.isRefusing() || f.target.isRefusing()):
 		return idleTimeout / 2 // The nodes have exited, and are not merely slow.
-	case f.isTargetOverloaded():
+	case f.isOverloaded():
 		return overloadStallTimeout
 	case isOneLost || isLinkUnresponsive:
 		timeout = idleTimeout
@@ -74,12 +74,12 @@ func (f *observedSite) getStallTimeout(stall time.Duration) time.Duration {
 	return min(timeout+replication.DelayFactor*max(f.source.getDelay(), f.target.getDelay()), maxRecoveryDelay)
 }
 
-// isTargetOverloaded reports whether the target answers late, and both clusters and a bridge still answer. No recovery
-// would help: the target would be no faster without the source, and the source would be as busy with its load.
-func (f *observedSite) isTargetOverloaded() bool {
+// isOverloaded reports whether the target answers late or the source is behind the load, and both clusters and a bridge
+// still answer. A recovery would then give up a cluster that has not failed, and leave all the load to the other.
+func (f *observedSite) isOverloaded() bool {
 	maxAge := max(maxRecoveryDelay-confirmationPeriod,
 		replication.DelayFactor*max(f.source.getDelay(), f.target.getDelay()))
-	return f.target.getDelay() >= overloadDelay && f.source.hasAnsweredWithin(maxAge) &&
+	return (f.target.getDelay() >= overloadDelay || f.source.isOverloaded) && f.source.hasAnsweredWithin(maxAge) &&
 		f.target.hasAnsweredWithin(maxAge) && max(f.source.getRelayIdleTime(), f.target.getRelayIdleTime()) <= maxAge
 }
 
@@ -161,8 +161,12 @@ func (t *tick) recoverPromote() {
 		if !t.isSourceSufficient() {
 			return
 		}
+		timeout := extendedStallTimeout
+		if t.isOverloaded() {
+			timeout = overloadStallTimeout
+		}
 		if waited := t.measureDuration(timerKey{kind: timerUnsealedPromote, value: uint64(epoch)}); t.discountStall(
-			waited) >= extendedStallTimeout {
+			waited) >= timeout {
 			t.forceRollback(epoch, fmt.Sprintf("cluster %s did not execute the promote in %s%s", t.source.Name,
 				roundDuration(waited), t.transitionSender.describeError()))
 		}
@@ -216,7 +220,7 @@ func (t *tick) recoverSyncMode() {
 
 	stall := max(t.getReportedContactAge(t.target), t.target.getLag())
 	if writeStall := t.measureWriteStall(t.target); writeStall > stall && stall < StallTimeout && canForce &&
-		(!t.isTargetOverloaded() || writeStall >= overloadStallTimeout) {
+		(!t.isOverloaded() || writeStall >= overloadStallTimeout) {
 		t.tryTakeover(epoch,
 			fmt.Sprintf("cluster %s has completed no write for %s", t.target.Name, roundDuration(writeStall)))
 		return

@@ -25,6 +25,7 @@ const (
 	timerLeader
 	timerRewind
 	timerVisiblePosition
+	timerSourcePosition
 	timerWaitingWrites
 	timerUnsealedPromote
 	timerSealedPromote

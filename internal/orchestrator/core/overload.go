@@ -1,0 +1,48 @@
+package core
+
+import "time"
+
+// The source's lag in sync mode is a queue. It grows because the source or the link has become slower, which a detach
+// cures, or because the load has risen, which must not cost the rollback. See
+// journal/bugs/bug-burst-detaches-source.md.
+const (
+	// backlogHoldTime bridges the moments in which an overloaded site's admission queues are short.
+	backlogHoldTime = 2 * time.Second
+	// Retention.ChangeBytesPerSecond is a mean of 30 s. It rises by 1/rateRiseDivisor in one second at twice the rate.
+	rateRiseDivisor = 32
+	// From busySourceDelay on, a source whose clients wait lacks CPU, and not confirmations.
+	busySourceDelay = overloadDelay / 3
+)
+
+// overloadMemory describes the latest period in which clients waited for admission.
+type overloadMemory struct {
+	// backlogAt is when they last did, and priorRate is the target's rate of changes before that period.
+	backlogAt time.Time
+	priorRate int64
+	// isLoadCaused is true once the load has been seen to cause the backlog.
+	isLoadCaused bool
+}
+
+func (c *observedCluster) hasBacklog() bool {
+	delays := make([]time.Duration, len(c.recent))
+	for index, status := range c.recent {
+		delays[index] = status.QueueDelay
+	}
+	return getMedian(delays) >= overloadDelay
+}
+
+// detectOverload reports whether the source is working through a backlog that the load has caused.
+func (t *tick) detectOverload() bool {
+	memory, rate := &t.overload, t.target.latest.Retention.ChangeBytesPerSecond
+	if t.source.hasBacklog() || t.target.hasBacklog() {
+		memory.backlogAt = t.now
+	}
+	if t.now.Sub(memory.backlogAt) > backlogHoldTime {
+		*memory = overloadMemory{priorRate: rate}
+	} else if memory.priorRate > 0 && rate > memory.priorRate+memory.priorRate/rateRiseDivisor ||
+		t.source.hasBacklog() && t.source.getDelay() >= busySourceDelay {
+		memory.isLoadCaused = true
+	}
+	position := timerKey{kind: timerSourcePosition, value: uint64(t.source.latest.Position.Sequence)}
+	return t.isWithin(position, memory.isLoadCaused, extendedStallTimeout)
+}
