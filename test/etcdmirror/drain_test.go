@@ -52,3 +52,26 @@ func TestRollbackThatWaitsForAMemberHoldsNoRevocationForGood(t *testing.T) {
 		r.requireValue("lock", "")
 	})
 }
+
+// Random seeds rarely put a later revision of the former primary into the batch of its seal.
+func TestMirrorReplaysNothingAfterASeal(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep)
+		source, target := &r.clusters[protocol.Source], &r.clusters[protocol.Target]
+		r.startTask(func() { r.runStep(promoteStep, stepTimeout) })
+		for source.getState(protocol.Source).Epoch.Primary != protocol.Target && r.ctx.Err() == nil {
+			if target.getState(protocol.Target).Epoch.Mode == protocol.ModeDraining {
+				source.watchesHeldUntil = r.now + tickInterval
+			}
+			r.sleep(time.Millisecond)
+		}
+		_, _ = source.executeTxn(newTxn(newPut("stray", "value", 0)))
+		r.sleep(time.Second)
+		if pairs := listClientPairs(target.history[target.getRevision()].pairs); len(pairs) > 0 {
+			r.reportFailure("wrong event: the target has replayed %v from after the seal", pairs)
+		}
+		if !target.getState(protocol.Target).IsPrimary() {
+			r.reportFailure("no progress: the target has not replayed the seal")
+		}
+	})
+}
