@@ -56,8 +56,8 @@ func (s *Server) NewConnection(ctx context.Context, conn net.Conn, account *budg
 		inFlight: semaphore.NewWeighted(maxInFlightBytes),
 	}
 	c.lanes = [...]lane{
-		{scheduler: s.scheduler}, {scheduler: s.scheduler}, {scheduler: s.uploadScheduler},
-		{scheduler: s.uploadScheduler},
+		{scheduler: s.scheduler, isRead: true}, {scheduler: s.scheduler},
+		{scheduler: s.uploadScheduler, isRead: true}, {scheduler: s.uploadScheduler},
 	}
 	ctx = context.WithValue(context.WithoutCancel(ctx), connectionKey{}, c)
 	c.base = peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr(), LocalAddr: conn.LocalAddr()})
@@ -85,6 +85,7 @@ func (c *Connection) Serve() {
 		return
 	}
 	http2Connection := h2server.NewConnection(conn, c.account, c.newObserver)
+	http2Connection.GetReadDelay = c.getReadDelay
 	defer c.onClosing(http2Connection.CloseGracefully)()
 	http2Connection.Serve()
 }

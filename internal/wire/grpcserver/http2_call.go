@@ -87,7 +87,11 @@ func (c *http2Call) submit(firstData []byte) {
 	c.mutex.Lock()
 	c.lane = c.connection.selectLane(c.method, isUpload)
 	c.mutex.Unlock()
-	c.ticket = ticket{task: c, lane: c.lane, size: h2server.StreamStateBytes + size}
+	c.ticket = ticket{task: c, lane: c.lane, size: h2server.StreamStateBytes + size, arrivedAt: c.arrivedAt}
+	if text := c.stream.GetField("grpc-timeout"); text != "" {
+		// begin reports the error.
+		c.ticket.timeout, _ = parseTimeout(text)
+	}
 	c.connection.handlers.Add(1)
 	switch c.lane.scheduler.submit(&c.ticket) {
 	case resultAccepted:
@@ -153,6 +157,7 @@ func (c *http2Call) serveStream() {
 func (c *http2Call) RunTask() {
 	defer c.connection.handlers.Done()
 	defer c.lane.scheduler.releaseSlot(c.lane)
+	defer c.lane.scheduler.recordEnd(&c.ticket)
 	ctx, cancel, err := c.begin()
 	defer cancel()
 	if err == nil && c.isTooLate(ctx) {

@@ -3,6 +3,8 @@ package grpcserver
 import (
 	"container/list"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 )
@@ -35,6 +37,9 @@ type ticket struct {
 	task task
 	lane *lane
 	size int64
+	// timeout counts from arrivedAt, and is 0 if the call has none.
+	arrivedAt time.Time
+	timeout   time.Duration
 	// element is nil unless the task is parked.
 	element   *list.Element
 	wasParked bool
@@ -46,9 +51,16 @@ type lane struct {
 	runningCount int
 	parked       list.List
 	parkedBytes  int64
-	// element is in scheduler.waiting while parked is not empty.
-	element   *list.Element
-	isClosing bool
+	// While parked is not empty, element is in queue, which is scheduler.waiting or that of a window.
+	queue             *list.List
+	element           *list.Element
+	isRead, isClosing bool
+
+	congestedUntil time.Time
+	// windowCount counts the running calls that runningCount omits, because they hold a window's slots.
+	windowCount int
+	// readDelay is 0 unless the lane waits for a window. It needs no mutex.
+	readDelay atomic.Int64
 }
 
 // scheduler gives out the slots of one server. It calls no task while it holds its mutex, which guards the lanes too.
@@ -59,8 +71,9 @@ type scheduler struct {
 	// sharedCount is the number of running calls beyond the reserved slots of their lanes.
 	sharedCount int
 	// Invariant: waiting is empty, or sharedCount >= sharedSlotCount.
-	waiting     list.List
-	parkedBytes int64
+	waiting                list.List
+	parkedBytes            int64
+	readWindow, mainWindow window
 }
 
 func newScheduler() *scheduler {
@@ -80,17 +93,26 @@ const (
 func (s *scheduler) submit(t *ticket) submitResult {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	l := t.lane
+	l, w, isCongested := t.lane, s.getWindow(t.lane), s.isCongested(t)
+	waitingCount := int64(s.waiting.Len() + s.readWindow.waiting.Len() + s.mainWindow.waiting.Len())
 	switch {
-	case l.runningCount < reservedSlotCount || s.sharedCount < sharedSlotCount:
+	case isCongested && w.waiting.Len() == 0 && w.hasRoom(time.Now()):
+		s.startInWindow(t)
+		return resultAccepted
+	case !isCongested && (l.runningCount < reservedSlotCount || s.sharedCount < sharedSlotCount):
 		s.startTask(t)
 		return resultAccepted
 	case l.isClosing:
 		return resultClosing
-	case s.parkedBytes+t.size > maxParkedBytes && l.parkedBytes*int64(s.waiting.Len()) >= maxParkedBytes-t.size:
+	case s.parkedBytes+t.size > maxParkedBytes && l.parkedBytes*waitingCount >= maxParkedBytes-t.size:
 		return resultFull
+	case l.element == nil && isCongested:
+		l.queue, l.element = &w.waiting, w.waiting.PushBack(l)
 	case l.element == nil:
-		l.element = s.waiting.PushBack(l)
+		l.queue, l.element = &s.waiting, s.waiting.PushBack(l)
+	}
+	if l.queue == &w.waiting {
+		w.updateReadDelay(t)
 	}
 	t.element, t.wasParked = l.parked.PushBack(t), true
 	l.parkedBytes, s.parkedBytes = l.parkedBytes+t.size, s.parkedBytes+t.size
@@ -104,6 +126,9 @@ func (s *scheduler) withdraw(t *ticket) bool {
 	isParked := t.element != nil
 	if isParked {
 		s.unpark(t)
+		if now := time.Now(); t.isStale(now) {
+			s.markCongested(t.lane, now)
+		}
 	}
 	return isParked
 }
@@ -126,10 +151,14 @@ func (s *scheduler) closeLane(l *lane) {
 func (s *scheduler) releaseSlot(l *lane) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if l.windowCount > 0 {
+		s.releaseWindowSlot(l)
+		return
+	}
 	l.runningCount--
 	if l.runningCount >= reservedSlotCount {
 		s.sharedCount--
-	} else if l.parked.Len() > 0 {
+	} else if l.queue == &s.waiting {
 		s.startTask(s.unparkOldest(l))
 	}
 	if next := s.waiting.Front(); next != nil && s.sharedCount < sharedSlotCount {
@@ -170,7 +199,8 @@ func (s *scheduler) unpark(t *ticket) {
 	l.parked.Remove(t.element)
 	t.element, l.parkedBytes, s.parkedBytes = nil, l.parkedBytes-t.size, s.parkedBytes-t.size
 	if l.parked.Len() == 0 {
-		s.waiting.Remove(l.element)
-		l.element = nil
+		l.queue.Remove(l.element)
+		l.queue, l.element = nil, nil
+		l.readDelay.Store(0)
 	}
 }

@@ -62,6 +62,10 @@ const (
 
 // Connection is one client's connection.
 type Connection struct {
+	// GetReadDelay, if set before Serve, returns the time to wait before the next read of small frames, so that one
+	// system call gets several.
+	GetReadDelay func() time.Duration
+
 	conn        net.Conn
 	account     *budget.Account
 	newObserver func(*Stream) Observer

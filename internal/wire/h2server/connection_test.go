@@ -29,6 +29,7 @@ type peer struct {
 	pools      *budget.Budget
 	streams    chan *Stream
 	isEnded    atomic.Bool
+	readDelay  atomic.Int64
 	// The reader sets these. Read them after synctest.Wait.
 	dataBytes map[uint32]int
 	resets    map[uint32]http2.ErrCode
@@ -53,6 +54,7 @@ func runWithPeer(t *testing.T, test func(*testing.T, *peer)) {
 			p.streams <- stream
 			return idleObserver{}
 		})
+		p.connection.GetReadDelay = func() time.Duration { return time.Duration(p.readDelay.Load()) }
 		go func() {
 			p.connection.Serve()
 			p.isEnded.Store(true)
@@ -245,4 +247,27 @@ func TestProtocolViolationEndsTheConnectionWithItsCode(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestReadDelaySlowsOnlySmallFrames(t *testing.T) {
+	runWithPeer(t, func(t *testing.T, p *peer) {
+		p.openStream(1)
+		p.readDelay.Store(int64(time.Second))
+		measureWrites := func(write func() error) time.Duration {
+			synctest.Wait()
+			startedAt := time.Now()
+			for range 3 {
+				testsupport.RequireNoError(t, write())
+			}
+			return time.Since(startedAt)
+		}
+		upload := measureWrites(func() error { return p.WriteData(1, false, make([]byte, maxFrameBytes)) })
+		download := measureWrites(func() error { return p.WriteWindowUpdate(1, maxFrameBytes) })
+		small := measureWrites(func() error { return p.WriteData(1, false, []byte{0}) })
+		if upload != 0 || download != 0 || small != 2*time.Second {
+			t.Errorf("three frames took %v in an upload, %v in a download and %v otherwise; expected 0s, 0s and 2s",
+				upload, download, small)
+		}
+		time.Sleep(time.Second)
+	})
 }

@@ -34,6 +34,8 @@ type reader struct {
 	decoder *hpack.Decoder
 	// ungrantedBytes is the part of the connection's window that the client has used.
 	ungrantedBytes uint32
+	// burstBytes is what the frames have carried or granted since the input was last empty, up to maxFrameBytes.
+	burstBytes     uint32
 	lastPingAt     time.Time
 	earlyPingCount int
 
@@ -77,6 +79,7 @@ func (r *reader) readFrames() (code http2.ErrCode, reason string) {
 			err = r.handleFrame(frame)
 		}
 		if err == nil {
+			r.delayRead(frame)
 			continue
 		}
 		// A stream error of the framer can leave a header block undecoded, so it ends the connection too.
@@ -93,6 +96,22 @@ func (r *reader) readFrames() (code http2.ErrCode, reason string) {
 		}
 		return http2.ErrCodeNo, ""
 	}
+}
+
+// delayRead follows each frame. It does not slow an upload, or a download that waits for its window.
+func (r *reader) delayRead(frame http2.Frame) {
+	r.burstBytes += frame.Header().Length
+	if update, isUpdate := frame.(*http2.WindowUpdateFrame); isUpdate {
+		r.burstBytes += min(update.Increment, maxFrameBytes)
+	}
+	r.burstBytes = min(r.burstBytes, maxFrameBytes)
+	if len(r.input.GetBuffered()) > 0 {
+		return
+	}
+	if r.burstBytes < maxFrameBytes && r.GetReadDelay != nil {
+		time.Sleep(r.GetReadDelay())
+	}
+	r.burstBytes = 0
 }
 
 func (r *reader) handleFrame(frame http2.Frame) error {
