@@ -21,6 +21,9 @@ clientv3 resumes a watch after it and repeats no write, while `CANCEL` would end
 kept passing, and could starve a large waiter. Large additions and releases are now summed. It also reset streams whenever any of them waited for the share,
 although each waited only for its own reader; `TestSlowStreamDelaysNoOther` then lost streams that it reads in turn.
 
+**It also repeated writes,** as a model tester found: npm `etcd3` sends a write again after `INTERNAL_ERROR`. With its event loop blocked for 5 s behind a proxy, one or two of 40 transactions ran twice.
+The reply of a write is now reset only for a short pool, where the whole connection was closed before. `TestUnreadReplyOfAWriteIsNotResetForAnotherStream` shows it.
+
 **Still open.** A reply of over 2 MiB waits behind another stream's slow download of over 32 MiB, for up to 32 s. Any rule that admits it admits a second large holding for one client,
 and two replies of 512 MiB exceed the pool. `TestKnownIssueSlowStreamDelaysLargeRepliesOfItsConnection` shows it. Streams that stall one after another can each delay the others by 2.5 s.
 The slots of unary calls and their 64 MiB of requests also remain those of the connection.

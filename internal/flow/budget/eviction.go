@@ -55,8 +55,14 @@ func (b *Budget) checkProgress() {
 		}
 		isStalled := causesShortage && a.progress.isStalled(heldBytes)
 		if streams := a.streams; streams != nil && (causesShortage || heldBytes > a.pooled[Requests]) {
-			shouldReset := b.checkStarvation(a) || causesShortage
-			b.callbacks = append(b.callbacks, func() { b.checkStreams(a, streams, shouldReset, isStalled) })
+			cause := NoResetCause
+			if b.checkStarvation(a) {
+				cause = StarvedStream
+			}
+			if causesShortage {
+				cause = ShortPool
+			}
+			b.callbacks = append(b.callbacks, func() { b.checkStreams(a, streams, cause, isStalled) })
 		} else if isStalled {
 			stalled = append(stalled, a)
 		}

@@ -10,11 +10,23 @@ const (
 	maxStarvedCheckCount = 3
 )
 
+// ResetCause says why stalled streams should be reset.
+type ResetCause uint8
+
+// The causes, by their urgency.
+const (
+	NoResetCause ResetCause = iota
+	// StarvedStream means that another stream of the connection waits for its share.
+	StarvedStream
+	// ShortPool means that other connections wait.
+	ShortPool
+)
+
 // Streams is a connection whose streams are read independently.
 type Streams interface {
-	// CheckStreams calls StreamProgress.RecordCheck for each stream. With shouldReset it then resets the stalled ones,
+	// CheckStreams calls StreamProgress.RecordCheck for each stream. With a cause it then resets the stalled ones,
 	// unless those are all, and returns their number. The caller holds no lock.
-	CheckStreams(shouldReset bool) (resetCount int)
+	CheckStreams(cause ResetCause) (resetCount int)
 }
 
 // SetStreams precedes the account's first reservation.
@@ -49,8 +61,8 @@ func (p *StreamProgress) RecordCheck(blockedBytes int64) (isStalled bool) {
 }
 
 // checkStreams takes b.mutex. If isStalled, it evicts a unless it has reset a stream.
-func (b *Budget) checkStreams(a *Account, streams Streams, shouldReset, isStalled bool) {
-	resetCount := streams.CheckStreams(shouldReset)
+func (b *Budget) checkStreams(a *Account, streams Streams, cause ResetCause, isStalled bool) {
+	resetCount := streams.CheckStreams(cause)
 	b.mutex.Lock()
 	defer b.unlock()
 	b.evictedCount += int64(resetCount)

@@ -9,7 +9,7 @@ import (
 // readingStreams has no stalled stream.
 type readingStreams struct{}
 
-func (readingStreams) CheckStreams(bool) int { return 0 }
+func (readingStreams) CheckStreams(ResetCause) int { return 0 }
 
 func openStreamAccount(b *Budget) *Account {
 	a := openAccount(b)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -32,8 +33,11 @@ func (f budgetFixture) waitUntilUsed(kind budget.Kind, size int) {
 }
 
 func (f *fixture) startUnreadRange(request *pb.RangeRequest) grpc.ClientStream {
-	stream, err := f.ActiveConnection().NewStream(f.ctx, bidirectional, pb.KV_Range_FullMethodName,
-		grpc.MaxCallRecvMsgSize(poolBytes))
+	return f.startUnreadCall(pb.KV_Range_FullMethodName, request)
+}
+
+func (f *fixture) startUnreadCall(method string, request any) grpc.ClientStream {
+	stream, err := f.ActiveConnection().NewStream(f.ctx, bidirectional, method, grpc.MaxCallRecvMsgSize(poolBytes))
 	testsupport.RequireNoError(f.t, err)
 	testsupport.RequireNoError(f.t, stream.SendMsg(request))
 	_, err = stream.Header()
@@ -73,6 +77,26 @@ func TestUnreadReplyIsResetOnlyForAReadThatCannotPassIt(t *testing.T) {
 	requireEqual(t, "reset count after a small read", f.budget.GetUsage().EvictedCount, 0)
 	requireEqual(t, "key count", len(proxy.get("key", clientv3.WithPrefix()).Kvs), valueCount)
 	requireEqual(t, "code of the unread stream", status.Code(unread.RecvMsg(&pb.RangeResponse{})), codes.Internal)
+}
+
+// The npm package sends a write again after a reset.
+func TestUnreadReplyOfAWriteIsNotResetForAnotherStream(t *testing.T) {
+	t.Parallel()
+	f := serveWithBudget(t, startNode(t))
+	for index := range 4 {
+		f.put(fmt.Sprint("key", index), largeValue)
+	}
+	proxy, all := f.connectAsProxy(), &pb.RangeRequest{Key: []byte("key"), RangeEnd: []byte("kez")}
+	unread := proxy.startUnreadCall(pb.KV_Txn_FullMethodName, &pb.TxnRequest{Success: []*pb.RequestOp{
+		{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: []byte("written")}}},
+		{Request: &pb.RequestOp_RequestRange{RequestRange: all}},
+	}})
+	ctx, cancel := context.WithTimeout(proxy.ctx, 5*time.Second)
+	defer cancel()
+	if _, err := proxy.Get(ctx, "key", clientv3.WithPrefix()); err == nil {
+		t.Error("a large read has passed the unread reply")
+	}
+	testsupport.RequireNoError(t, unread.RecvMsg(&pb.TxnResponse{}))
 }
 
 func TestShortPoolResetsAStalledStreamAndKeepsItsConnection(t *testing.T) {

@@ -92,6 +92,7 @@ func (c *http2Call) submit(firstData []byte) {
 		// begin reports the error.
 		c.ticket.timeout, _ = parseTimeout(text)
 	}
+	c.stream.HasEffect.Store(!c.method.isRead)
 	c.connection.handlers.Add(1)
 	switch c.lane.scheduler.submit(&c.ticket) {
 	case resultAccepted:

@@ -105,7 +105,7 @@ func NewConnection(conn net.Conn, account *budget.Account, newObserver func(*Str
 }
 
 // CheckStreams implements budget.Streams. After the code of its reset clientv3 resumes a watch, and repeats no write.
-func (c *Connection) CheckStreams(shouldReset bool) (resetCount int) {
+func (c *Connection) CheckStreams(cause budget.ResetCause) (resetCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	var stalled []*Stream
@@ -118,13 +118,16 @@ func (c *Connection) CheckStreams(shouldReset bool) (resetCount int) {
 			stalled = append(stalled, stream)
 		}
 	}
-	if !shouldReset || len(stalled) == len(c.streams) {
+	if cause == budget.NoResetCause || len(stalled) == len(c.streams) {
 		return 0
 	}
 	for _, stream := range stalled {
-		stream.reset(http2.ErrCodeInternal)
+		if cause == budget.ShortPool || !stream.HasEffect.Load() {
+			stream.reset(http2.ErrCodeInternal)
+			resetCount++
+		}
 	}
-	return len(stalled)
+	return resetCount
 }
 
 // Serve returns when the connection has failed or has been drained. By then it has closed conn and every stream.

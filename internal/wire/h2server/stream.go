@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/net/http2"
 	"golang.org/x/net/http2/hpack"
@@ -39,6 +40,8 @@ type Part struct {
 type Stream struct {
 	// Fields is the request's header.
 	Fields []hpack.HeaderField
+	// HasEffect marks the stream of a write, which some clients repeat after any reset. Only a short pool resets it.
+	HasEffect atomic.Bool
 
 	connection *Connection
 	id         uint32
