@@ -23,8 +23,13 @@ type putBudget struct {
 }
 
 // newPutBudget grants half of roomBytes, because the peers' reports are up to two measurements old.
-func newPutBudget(v *state.View, roomBytes int64) *putBudget {
-	return &putBudget{keys: v.Keys, maxPutBytes: v.PutBytes + roomBytes/2, roomBytes: roomBytes}
+// With needsRevision it admits at least one put.
+func newPutBudget(v *state.View, roomBytes int64, needsRevision bool) *putBudget {
+	grantedBytes := roomBytes / 2
+	if needsRevision {
+		grantedBytes = max(grantedBytes, 1)
+	}
+	return &putBudget{keys: v.Keys, maxPutBytes: v.PutBytes + grantedBytes, roomBytes: roomBytes}
 }
 
 func (b *putBudget) isExhausted(v *state.View) bool { return b.keys == v.Keys && b.roomBytes <= 0 }

@@ -128,7 +128,7 @@ func (m *spaceMonitor) checkSpace(now time.Time) {
 		IsMeasured: true, RoomBytes: verdict.RoomBytes, IsFull: verdict.Level == pressure.Critical && isFreeing,
 	})
 	roomBytes := n.raft.GetQuorumSpace().GetRoomBytes()
-	s.budget.Store(newPutBudget(v, roomBytes))
+	s.budget.Store(newPutBudget(v, roomBytes, usage.NeedsRevision(roomBytes)))
 	s.needsCompaction.Store(verdict.NeedsCompaction(roomBytes))
 	if roomBytes <= 0 && v.IsPrimary() && now.Sub(m.warnedAt) >= refusalWarningInterval {
 		m.warnedAt = now
@@ -139,6 +139,9 @@ func (m *spaceMonitor) checkSpace(now time.Time) {
 }
 
 func (n *Node) measureUsage(v *state.View, saved *savedState) pressure.Usage {
+	// This precedes the sizes, which a trim lowers only at its end.
+	isFullyTrimmed := v.Position.Revision <= v.GetCompaction() &&
+		v.Keys.GetHistoryLowerBound() >= v.GetCompaction()-1 && !n.space.isTrimming.Load()
 	stats, space := v.Keys.GetStats(), &n.config.Space
 	usage := pressure.Usage{
 		LimitBytes: space.getOwnLimit(), DatabaseBytes: v.DatabaseBytes, LiveBytes: stats.LiveBytes,
@@ -147,6 +150,7 @@ func (n *Node) measureUsage(v *state.View, saved *savedState) pressure.Usage {
 		NextBaseBytes: n.space.rebaser.WrittenBytes.Load(), RebaseGrowthBytes: n.space.rebaser.GrownBytes.Load(),
 		HasNextBase: checkpoint.HasNextBase(n.config.Disk), IsTrimBlocked: v.GetTrimLimit() > saved.revision,
 		IsSendingCheckpoints: n.raft.IsSendingCheckpoints(),
+		IsFullyTrimmed:       isFullyTrimmed,
 	}
 	if saved.keys == v.Keys {
 		usage.UnsavedBytes -= saved.putBytes

@@ -2,11 +2,13 @@ package store_test
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/consensus/disk"
@@ -141,5 +143,32 @@ func TestOnlyAQuorumWithoutRoomRefusesPutsAndNothingElse(t *testing.T) {
 	testsupport.WaitUntil(t, testTimeout, "a put succeeds", func() bool {
 		_, err := c.nodes[0].Do(c.newContext(), large)
 		return err == nil
+	})
+}
+
+func TestDeleteAndCompactionAtItsRevisionEndALackOfRoom(t *testing.T) {
+	const diskBytes, keyCount = 256 << 20, 24
+	t.Parallel()
+	c := startCluster(t, "source", codec.V2, false)
+	c.restartWithSpace(store.Space{DiskBytes: diskBytes, MinHistory: time.Second})
+	for index := range keyCount {
+		c.do(newPut(fmt.Sprint("key", index), strings.Repeat("v", 1<<20)))
+	}
+	// Other files leave 15 MiB beside the keys, and the margin is 16 MiB.
+	for _, node := range c.nodes {
+		keys := node.GetView().Keys
+		node.SetFreeDiskBytes(func() int64 {
+			return (15+keyCount)<<20 - keys.GetStats().LiveBytes - keys.GetStats().HistoryBytes
+		})
+	}
+	testsupport.WaitUntil(t, testTimeout, "puts are refused", func() bool { return c.getStatus(0).IsDatabaseFull() })
+	deleted := c.do(&kv.Request{Op: kv.Op{Delete: &kv.DeleteRequest{Keys: kv.Prefix("key")}}})
+	c.do(&kv.Request{Compact: &kv.CompactRequest{Revision: deleted.Revision}})
+	acceptedCount := 0
+	testsupport.WaitUntil(t, testTimeout, "the keys are freed and puts succeed", func() bool {
+		if _, err := c.nodes[0].Do(c.newContext(), newPut("other", "value")); err == nil {
+			acceptedCount++
+		}
+		return acceptedCount >= 5 && c.getStatus(0).DataBytes < 1<<20
 	})
 }

@@ -42,8 +42,16 @@ type Usage struct {
 	HasNextBase bool
 	// IsTrimBlocked means that compacted history must stay until a checkpoint holds it.
 	IsTrimBlocked bool
+	// IsFullyTrimmed means that no write has followed the compaction revision, and that all earlier history is freed.
+	IsFullyTrimmed bool
 	// IsSendingCheckpoints means that a peer may hold the current base, and need a later checkpoint.
 	IsSendingCheckpoints bool
+}
+
+// NeedsRevision reports whether one put must succeed although a quorum has only quorumRoomBytes. The keys that the
+// compaction revision has deleted are freed only by a compaction at a later revision, which nothing else may create.
+func (u Usage) NeedsRevision(quorumRoomBytes int64) bool {
+	return u.IsFullyTrimmed && u.HeldBytes-u.DatabaseBytes > -quorumRoomBytes
 }
 
 // Level is how far a node goes to free space. Each level includes the actions of the lower ones.

@@ -178,3 +178,12 @@ func TestOnlyAQuorumThatIsShortOfSpaceCompactsEarly(t *testing.T) {
 		t.Errorf("the verdict is %+v, expected a compaction before any refusal, unless the peers have room", verdict)
 	}
 }
+
+func TestPutWithoutRoomIsAdmittedOnlyToFreeWhatIsMissing(t *testing.T) {
+	usage := Usage{DatabaseBytes: mebibyte, HeldBytes: 100 * mebibyte}
+	isAdmittedBeforeTheTrim := usage.NeedsRevision(-mebibyte)
+	usage.IsFullyTrimmed = true
+	if isAdmittedBeforeTheTrim || !usage.NeedsRevision(-mebibyte) || usage.NeedsRevision(-100*mebibyte) {
+		t.Error("expected a put only after the trim, and only if a compaction would then free enough")
+	}
+}
