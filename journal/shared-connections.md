@@ -24,6 +24,10 @@ although each waited only for its own reader; `TestSlowStreamDelaysNoOther` then
 **It also repeated writes,** as a model tester found: npm `etcd3` sends a write again after `INTERNAL_ERROR`. With its event loop blocked for 5 s behind a proxy, one or two of 40 transactions ran twice.
 The reply of a write is now reset only for a short pool, where the whole connection was closed before. `TestUnreadReplyOfAWriteIsNotResetForAnotherStream` shows it.
 
+**Behind Go's `httputil.ReverseProxy` a reset watch stays silent.** That proxy blocks while its client's request is open, so none of 24 paused `etcdctl watch` clients got another event or an error.
+I tried ending such a stream with a trailer instead, and the result was the same. A stream cannot be freed in the middle of a message without ending it. The resets stay, because without them the paused clients silenced the watches of the others.
+`TestKnownIssueGoReverseProxyHidesTheEndOfAStream` shows the proxy's part.
+
 **Still open.** A reply of over 2 MiB waits behind another stream's slow download of over 32 MiB, for up to 32 s. Any rule that admits it admits a second large holding for one client,
 and two replies of 512 MiB exceed the pool. `TestKnownIssueSlowStreamDelaysLargeRepliesOfItsConnection` shows it. Streams that stall one after another can each delay the others by 2.5 s.
 The slots of unary calls and their 64 MiB of requests also remain those of the connection.

@@ -1,0 +1,63 @@
+package etcdapi_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+	"time"
+
+	"github.com/zorvanne/cutover/test/testsupport"
+)
+
+// The server here is net/http's, which resets a stream as this project's does when its client has stopped reading.
+func TestKnownIssueGoReverseProxyHidesTheEndOfAStream(t *testing.T) {
+	t.Parallel()
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	startServer := func(handler http.Handler) *url.URL {
+		server := httptest.NewUnstartedServer(handler)
+		server.Config.Protocols = protocols
+		server.Start()
+		t.Cleanup(server.Close)
+		return &url.URL{Scheme: "http", Host: server.Listener.Addr().String()}
+	}
+	newTransport := func() *http.Transport {
+		transport := &http.Transport{Protocols: protocols}
+		t.Cleanup(transport.CloseIdleConnections)
+		return transport
+	}
+	hasHeader := make(chan struct{})
+	resetStream := func(w http.ResponseWriter, _ *http.Request) {
+		_ = http.NewResponseController(w).Flush()
+		<-hasHeader
+		panic(http.ErrAbortHandler)
+	}
+	proxy := httputil.NewSingleHostReverseProxy(startServer(http.HandlerFunc(resetStream)))
+	proxy.Transport, proxy.FlushInterval = newTransport(), -1
+
+	// As in a watch stream, the request stays open and idle.
+	body, bodyWriter := io.Pipe()
+	defer bodyWriter.Close()
+	request, err := http.NewRequestWithContext(context.Background(), http.MethodPost, startServer(proxy).String(), body)
+	testsupport.RequireNoError(t, err)
+	response, err := newTransport().RoundTrip(request)
+	close(hasHeader)
+	testsupport.RequireNoError(t, err)
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		defer response.Body.Close()
+		_, _ = io.Copy(io.Discard, response.Body)
+	}()
+	isHidden := false
+	select {
+	case <-ended:
+	case <-time.After(2 * time.Second):
+		isHidden = true
+	}
+	testsupport.ExpectFailure(t, "shared-connections", isHidden, "the client has not seen the end of its stream")
+}
