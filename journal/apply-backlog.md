@@ -20,8 +20,9 @@ All runs below have five nodes, the other cluster and the clients on three cores
    frees the slot when that is applied. The write itself is not proposed again, which could apply it minutes late.
 4. **A lock in the log.** Five nodes with a write of 1.5 s each would still outlast a lease of 5 s. Two command fields
    that change no state form a queue, which older builds ignore. A holder that has stopped costs the others 1 s.
-5. **Half of the applier's time.** Each node measures the entries that examined many keys, and pauses exclusive writes,
-   and the slow ones of busy groups, for as long again.
+5. **Half of the applier's time.** Each node measures the entries that examined many keys, and pauses for as long again
+   the groups whose slow writes were running meanwhile. The first version had one pause for all, which
+   [starved other groups](bugs/bug-apply-debt-starves-other-groups.md).
 6. **The reply is reserved first**, from 2 MiB on. A write that has no room gives its slots back while it waits.
 7. **A gateway** cannot estimate. It sends writes that cover a range through two of a pool's eight clients.
 

@@ -40,20 +40,34 @@ func TestSlowWritesGetHalfOfTheApplier(t *testing.T) {
 	}
 }
 
-func TestThrottleSparesFastWritesAndQuietGroups(t *testing.T) {
+func TestThrottleHoldsOnlyTheFlowThatHasUsedTheApplier(t *testing.T) {
 	var f fixture
 	f.RefillTokens(1 << 20)
-	for _, ticket := range f.addTickets(1, "busy", SlowWrite, slowSlotCount) {
+	running := append(f.addTickets(1, "busy", ExclusiveWrite, slowSlotCount), f.addTickets(1, "quiet", SlowWrite, 10)...)
+	f.RecordSlowApply(time.Second)
+	for _, ticket := range running {
 		f.Finish(ticket, 0)
 	}
-	f.RecordSlowApply(time.Second)
+	held := f.addTickets(1, "busy", ExclusiveWrite, slowSlotCount)[0]
+	if !held.IsWaiting() {
+		t.Fatal("the busy group's next exclusive write started; expected a pause")
+	}
 	for _, test := range []struct {
-		group     string
-		class     Class
-		isWaiting bool
-	}{{"busy", SlowWrite, true}, {"busy", Write, false}, {"quiet", SlowWrite, false}, {"quiet", ExclusiveWrite, true}} {
-		if isWaiting := f.addTickets(1, test.group, test.class, 10)[0].IsWaiting(); isWaiting != test.isWaiting {
-			t.Errorf("%+v: IsWaiting is %t", test, isWaiting)
+		group string
+		class Class
+	}{{"busy", Write}, {"quiet", SlowWrite}, {"quiet", ExclusiveWrite}} {
+		ticket := f.addTickets(1, test.group, test.class, 10)[0]
+		if ticket.IsWaiting() {
+			t.Fatalf("%+v waits; expected it to start", test)
 		}
+		f.Finish(ticket, 0)
+	}
+	// The writes of other nodes take all of this one's time.
+	for range maxApplyDebt / SweepInterval {
+		f.RecordSlowApply(SweepInterval)
+		f.Sweep(f.now)
+	}
+	if f.TakeNext(f.getTime) != held {
+		t.Fatalf("the busy group still waits after %v", maxApplyDebt)
 	}
 }

@@ -77,8 +77,8 @@ type flow[T any] struct {
 	// runningCost is that of the started tickets. finishedCost is that of the tickets that
 	// have finished since the last Sweep, and previousCost that of the interval before.
 	runningCost, finishedCost, previousCost Cost
-	// recentCost is that of the started tickets, and decays at each Sweep.
-	recentCost Cost
+	// applyDebt is what RecordSlowApply has added, less the time that has passed.
+	applyDebt time.Duration
 	// admittedDelay is the longest wait of the tickets that were admitted since the last Sweep.
 	admittedDelay time.Duration
 	// isBacklogged is true while the flow is in its class's heap, at heapIndex.
@@ -144,8 +144,6 @@ type Scheduler[T any] struct {
 	linkWindowCount Cost
 	// localDelay is the result of GetLocalDelay.
 	localDelay time.Duration
-	// applyDebt is what RecordSlowApply has added, less the time that has passed.
-	applyDebt time.Duration
 }
 
 // SetLinkRoundTrip sets the time for which a read holds its slot, without any queueing, to ask the other cluster.
@@ -242,7 +240,7 @@ func (s *Scheduler[T]) hasToken(f *flow[T]) bool {
 }
 
 func (s *Scheduler[T]) hasRoom(f *flow[T]) bool {
-	if s.isThrottled(f) {
+	if f.applyDebt > SweepInterval {
 		return false
 	}
 	slotCount, sweepCount := s.getLimits(f.class)
@@ -270,7 +268,6 @@ func (s *Scheduler[T]) updateBacklog(f *flow[T]) {
 func (s *Scheduler[T]) startTicket(ticket *Ticket[T]) {
 	s.usedSlots[ticket.flow.class] += ticket.cost
 	ticket.flow.runningCost += ticket.cost
-	ticket.flow.recentCost += ticket.cost
 	s.chargeFlow(ticket.flow, ticket.cost)
 }
 
@@ -371,7 +368,7 @@ func (s *Scheduler[T]) Shed(ticket *Ticket[T]) {
 // Sweep removes and returns the tickets to shed, and measures each group's QueueDelay.
 // fairDelay is the shortest of those among the groups in use: what a group within its share waits.
 func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.Duration) {
-	s.usedGroupCount, s.localDelay, s.applyDebt = 0, 0, max(0, s.applyDebt-SweepInterval)
+	s.usedGroupCount, s.localDelay = 0, 0
 	for name, g := range s.groups {
 		var localDelay time.Duration
 		var waitingCounts [KindCount]int64
@@ -417,7 +414,7 @@ func (s *Scheduler[T]) Sweep(now time.Time) (shed []*Ticket[T], fairDelay time.D
 		for class := range g.flows {
 			f := &g.flows[class]
 			f.previousCost, f.finishedCost = f.finishedCost, 0
-			f.recentCost -= f.recentCost / recentCostSweepCount
+			f.applyDebt = max(0, f.applyDebt-SweepInterval)
 			s.updateBacklog(f)
 		}
 	}
