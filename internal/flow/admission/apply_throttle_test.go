@@ -43,7 +43,8 @@ func TestSlowWritesGetHalfOfTheApplier(t *testing.T) {
 func TestThrottleHoldsOnlyTheFlowThatHasUsedTheApplier(t *testing.T) {
 	var f fixture
 	f.RefillTokens(1 << 20)
-	running := append(f.addTickets(1, "busy", ExclusiveWrite, slowSlotCount), f.addTickets(1, "quiet", SlowWrite, 10)...)
+	running := f.addTickets(1, "busy", ExclusiveWrite, slowSlotCount)
+	running = append(running, f.addTickets(1, "quiet", SlowWrite, 10)...)
 	f.RecordSlowApply(time.Second)
 	for _, ticket := range running {
 		f.Finish(ticket, 0)
