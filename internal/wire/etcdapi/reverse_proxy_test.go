@@ -41,16 +41,16 @@ func TestKnownIssueGoReverseProxyHidesTheEndOfAStream(t *testing.T) {
 
 	// As in a watch stream, the request stays open and idle.
 	body, bodyWriter := io.Pipe()
-	defer bodyWriter.Close()
 	request, err := http.NewRequestWithContext(context.Background(), http.MethodPost, startServer(proxy).String(), body)
 	testsupport.RequireNoError(t, err)
 	response, err := newTransport().RoundTrip(request)
 	close(hasHeader)
 	testsupport.RequireNoError(t, err)
+	defer response.Body.Close()
+	defer bodyWriter.Close()
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		defer response.Body.Close()
 		_, _ = io.Copy(io.Discard, response.Body)
 	}()
 	isHidden := false
