@@ -47,23 +47,25 @@ func (c *Client) CountProposals(ctx context.Context, address string) (protocol.P
 	// Only the HTTP client's error tells a refused connection from other failures.
 	counts, err := c.httpClient.readProposalCounts(ctx, address)
 	if errors.Is(err, syscall.ECONNREFUSED) {
-		// A load balancer or a firewall may refuse the clients of a member that is only paused.
-		if c.httpClient.isListening(ctx, c.peers[index]) {
-			return counts, fmt.Errorf("it refuses clients, but its peer address %s is open", c.peers[index])
-		}
-		return counts, ErrMemberStopped
+		return counts, c.httpClient.checkPeerAddress(ctx, c.peers[index])
 	}
 	return counts, cmp.Or(readErr, err)
 }
 
-func (c httpClient) isListening(ctx context.Context, address string) bool {
+// checkPeerAddress returns ErrMemberStopped if address refuses connections too, and otherwise another error. A load
+// balancer or a firewall may refuse the clients of a member that is only paused.
+func (c httpClient) checkPeerAddress(ctx context.Context, address string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), stallTimeout)
 	defer cancel()
 	connection, err := c.dial(ctx, address)
-	if err == nil {
-		connection.Close()
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return ErrMemberStopped
+	case err != nil:
+		return fmt.Errorf("it refuses clients, but its peer address %s is unreachable: %w", address, err)
 	}
-	return err == nil
+	connection.Close()
+	return fmt.Errorf("it refuses clients, but its peer address %s is open", address)
 }
 
 func (c httpClient) readProposalCounts(ctx context.Context, address string) (protocol.ProposalCounts, error) {

@@ -182,22 +182,40 @@ func TestMemberWithoutProposalMetricsIsRefused(t *testing.T) {
 	}
 }
 
-func TestMemberIsStoppedOnlyIfItsPeerAddressIsClosedToo(t *testing.T) {
+// countProposalsBehindFirewall counts those of a running member whose client address refuses connections, and whose
+// peer address fails with peerError unless that is nil.
+func countProposalsBehindFirewall(t *testing.T, peerError error) error {
 	client := (&scriptedMember{version: "3.7.4"}).connect(t)
 	client.peers = []string{"peer:1"}
-	for _, isPeerOpen := range []bool{false, true} {
-		client.httpClient = newHTTPClient(plan.TLSFiles{}, func(_ context.Context, address string) (net.Conn, error) {
-			if address == client.peers[0] && isPeerOpen {
-				connection, _ := net.Pipe()
-				return connection, nil
-			}
+	client.httpClient = newHTTPClient(plan.TLSFiles{}, func(_ context.Context, address string) (net.Conn, error) {
+		switch {
+		case address != client.peers[0]:
 			return nil, syscall.ECONNREFUSED
-		})
-		_, err := client.CountProposals(t.Context(), client.members[0].address)
-		if err == nil || errors.Is(err, ErrMemberStopped) == isPeerOpen {
-			t.Errorf("with the peer address open (%t) the count returned %v", isPeerOpen, err)
+		case peerError != nil:
+			return nil, peerError
+		}
+		connection, _ := net.Pipe()
+		return connection, nil
+	})
+	_, err := client.CountProposals(t.Context(), client.members[0].address)
+	return err
+}
+
+func TestMemberIsStoppedOnlyIfItsPeerAddressIsClosedToo(t *testing.T) {
+	for peerError, isStopped := range map[error]bool{
+		nil: false, syscall.ECONNREFUSED: true, syscall.EHOSTUNREACH: false, context.DeadlineExceeded: false,
+	} {
+		err := countProposalsBehindFirewall(t, peerError)
+		if err == nil || errors.Is(err, ErrMemberStopped) != isStopped {
+			t.Errorf("with the peer error %v the count returned %v, expected a stop: %t", peerError, err, isStopped)
 		}
 	}
+}
+
+func TestKnownIssueRejectedMemberCountsAsStopped(t *testing.T) {
+	err := countProposalsBehindFirewall(t, syscall.ECONNREFUSED)
+	testsupport.ExpectFailure(t, "bug-refusing-member-counts-as-stopped", errors.Is(err, ErrMemberStopped),
+		"a running member counts as stopped, because a firewall rejects both of its addresses")
 }
 
 func TestMemberThatIsCompactedAtItsCurrentRevisionIsHashed(t *testing.T) {
