@@ -26,6 +26,8 @@ type process struct {
 	restart func()
 	// onWrite, unless it is nil, takes the place of the next transaction that writes. deliver executes that later.
 	onWrite func(deliver func())
+	// staleSource, unless it is nil, answers the read-only transactions on the source.
+	staleSource *model
 }
 
 func (p *process) getSite() etcd.Site {
@@ -113,6 +115,9 @@ func (c connection) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRes
 	}
 	return call(ctx, c, nil, func(*model) (*pb.TxnResponse, error) {
 		response, err := c.executeTxn(c.side, request)
+		if c.staleSource != nil && c.side == protocol.Source && protocol.IsReadOnly(request) {
+			response, err = c.staleSource.executeTxn(request)
+		}
 		if request == protocol.NewStateRequest(0) {
 			response.Header.RaftTerm = c.clusters[c.side].term
 		}

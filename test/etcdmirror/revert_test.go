@@ -139,3 +139,26 @@ func TestRevertIsFoundAfterALostDelete(t *testing.T) {
 		r.requireNoService(r.gateways[0].Gateway)
 	})
 }
+
+// An etcd member that resumes from a pause can answer a linearizable read from an earlier revision.
+func TestStaleReadsProveNoRevert(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.runSteps(seedStep)
+		stale := r.clusters[protocol.Source].takeSnapshot()
+		r.putKey("key", "value", 0)
+		for _, p := range r.processes {
+			p.staleSource = stale
+		}
+		r.cutProcesses(r.bridges, protocol.Source, r.now+2*callTimeout)
+		r.sleep(3 * time.Second)
+		isRestoreAlert := func(alert core.Alert) bool { return alert.Kind == core.AlertRestoreNeeded }
+		if alerts := r.getSiteStatus().Alerts; slices.ContainsFunc(alerts, isRestoreAlert) {
+			r.reportFailure("false revert: the status has the alerts %+v", alerts)
+		}
+		for _, p := range r.processes {
+			p.staleSource = nil
+		}
+		r.sleep(time.Second)
+		r.requireValue("key", "value")
+	})
+}

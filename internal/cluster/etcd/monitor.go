@@ -50,6 +50,9 @@ func (m *Monitor) Refresh(ctx context.Context, side protocol.Side) error {
 	start, witness := m.Clock.GetTime(), m.view.states[side.GetOther()].GetWitness()
 	m.mutex.Unlock()
 	state, err := m.ReadState(ctx, side, 0)
+	if state.IsBehind(witness) {
+		state, err = m.withLoggedReads(side).ReadState(ctx, side, 0)
+	}
 	state.IsReverted = state.IsReverted || state.IsBehind(witness) // A gateway or a bridge stores that.
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
@@ -35,6 +36,24 @@ func (s Site) readWitness(ctx context.Context, standby protocol.State) (protocol
 // protocol.ErrReverted.
 func (s Site) verifyHistory(ctx context.Context, side protocol.Side, witnesses ...protocol.Witness,
 ) (protocol.State, error) {
+	state, proof, err := s.findContradictedWitness(ctx, side, witnesses)
+	if proof != nil {
+		state, proof, err = s.withLoggedReads(side).findContradictedWitness(ctx, side, witnesses)
+	}
+	if proof == nil {
+		return state, err
+	}
+	_, err = s.Clusters[side].Txn(ctx, state.NewRevertedRequest())
+	if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
+		err = s.Clusters[side].ProposePastQuota(ctx, state.NewRevertedRequest())
+	}
+	return state, errors.Join(fmt.Errorf("%w: the %s had reached revision %d and epoch %d",
+		protocol.ErrReverted, side, proof.Revision, proof.Epoch.GetDecidedEpoch()), err)
+}
+
+// findContradictedWitness returns the state of side, and the first of witnesses that its history lacks, or nil.
+func (s Site) findContradictedWitness(ctx context.Context, side protocol.Side, witnesses []protocol.Witness,
+) (protocol.State, *protocol.Witness, error) {
 	state, err := s.ReadState(ctx, side, 0)
 	for _, witness := range witnesses {
 		isReverted := state.IsBehind(witness)
@@ -42,15 +61,24 @@ func (s Site) verifyHistory(ctx context.Context, side protocol.Side, witnesses .
 			isReverted, err = s.hasOtherHistory(ctx, side, witness)
 		}
 		if err == nil && isReverted {
-			_, err = s.Clusters[side].Txn(ctx, state.NewRevertedRequest())
-			if errors.Is(err, rpctypes.ErrGRPCNoSpace) {
-				err = s.Clusters[side].ProposePastQuota(ctx, state.NewRevertedRequest())
-			}
-			return state, errors.Join(fmt.Errorf("%w: the %s had reached revision %d and epoch %d",
-				protocol.ErrReverted, side, witness.Revision, witness.Epoch.GetDecidedEpoch()), err)
+			return state, &witness, nil
 		}
 	}
-	return state, err
+	return state, nil, err
+}
+
+// withLoggedReads returns s with the reads of side in that cluster's log. A verdict that lasts needs those, because an
+// etcd member that resumes from a pause can answer a linearizable read from an earlier revision.
+func (s Site) withLoggedReads(side protocol.Side) Site {
+	s.Clusters[side] = loggedReadCluster{s.Clusters[side]}
+	return s
+}
+
+// loggedReadCluster takes only unconditional reads.
+type loggedReadCluster struct{ Cluster }
+
+func (c loggedReadCluster) Txn(ctx context.Context, read *pb.TxnRequest) (*pb.TxnResponse, error) {
+	return c.Cluster.Txn(ctx, protocol.NewLoggedRead(read))
 }
 
 // hasOtherHistory reports whether side, whose revision has passed that of witness, has done so on another history.

@@ -111,6 +111,12 @@ func (w Witness) IsContradicted(response *pb.TxnResponse, revision int64) bool {
 	return w.Event.Type != mvccpb.PUT || !bytes.Equal(pairs[0].Value, expected.Value)
 }
 
+// NewLoggedRead returns the unconditional read as a transaction that etcd orders in its log. The branch with the delete
+// is never taken, and needs no space.
+func NewLoggedRead(read *pb.TxnRequest) *pb.TxnRequest {
+	return &pb.TxnRequest{Success: read.Success, Failure: []*pb.RequestOp{newDelete(OutlastedKey, "")}}
+}
+
 // NewRevertedRequest returns the transaction that marks the cluster of s as reverted, unless its epoch has changed.
 func (s State) NewRevertedRequest() *pb.TxnRequest {
 	value := slices.Concat([]byte(revertedNumber), []byte{byte(s.Epoch.Primary), byte(s.Epoch.Mode)},
