@@ -302,10 +302,15 @@ func TestTakeoverRevertsAReplayThatFollowsItsCheck(t *testing.T) {
 
 // buildUnsentReplay cuts off the bridges, puts "key" on the target, and returns the replay of that.
 func (r scriptedRun) buildUnsentReplay() *pb.TxnRequest {
+	return r.buildUnsentReplayOf(newPut("key", "unacknowledged", 0))
+}
+
+// buildUnsentReplayOf is buildUnsentReplay for any operations.
+func (r scriptedRun) buildUnsentReplayOf(operations ...*pb.RequestOp) *pb.TxnRequest {
 	r.cutProcesses(r.bridges, protocol.Source, r.now+time.Minute)
 	r.sleep(2 * r.latency)
 	source, target := r.clusters[protocol.Source], r.clusters[protocol.Target]
-	_, _ = r.executeTxn(protocol.Target, newTxn(newPut("key", "unacknowledged", 0)))
+	_, _ = r.executeTxn(protocol.Target, newTxn(operations...))
 	mirror, err := protocol.NewMirror(target.getState(protocol.Target), source.getState(protocol.Source))
 	if err == nil {
 		revisions, _ := target.readRevisions(mirror.GetPosition(), 1)

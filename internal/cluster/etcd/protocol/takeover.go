@@ -76,6 +76,8 @@ type StrayEffects struct {
 	MisplacedRevision int64
 	// misplacedKeys maps each of its keys that is unchanged since to its mod_revision, or to 0 if it is deleted.
 	misplacedKeys map[string]int64
+	// firstRevertedRevision is the first mod_revision of a key that a revert gives back.
+	firstRevertedRevision int64
 }
 
 // Add takes the standby's next revision. It returns the read of the anchors that a suspect one has deleted, which
@@ -99,11 +101,15 @@ func (e *StrayEffects) Add(revision Revision) (*pb.TxnRequest, error) {
 	}
 	if events := revision.GetClientEvents(); cursor.Revision > 0 && cursor.Revision != revision.Number &&
 		len(events) > 0 {
+		// A replay that only deletes leaves no revision behind, so it can count as preceding the stray ones, where its
+		// conditions held. Only their puts must return. Any other key would get a new create_revision, and so a later
+		// position in a lock's queue.
 		e.MisplacedRevision, e.misplacedKeys = revision.Number, map[string]int64{}
+		e.firstRevertedRevision = cursor.Revision
 		for _, event := range events {
 			e.misplacedKeys[string(event.Kv.Key)] = 0
 			if event.Type == mvccpb.PUT {
-				e.misplacedKeys[string(event.Kv.Key)] = revision.Number
+				e.misplacedKeys[string(event.Kv.Key)], e.firstRevertedRevision = revision.Number, 0
 			}
 		}
 	}
@@ -125,11 +131,11 @@ func (e *StrayEffects) NewPreviousRequest(key string) *pb.TxnRequest {
 }
 
 // NewRevertRequest returns the write that gives key the value in the response to NewPreviousRequest, on a standby in
-// epoch. It deletes a key whose lease has ended since. It is safe to repeat.
+// epoch. It deletes a key whose lease has ended since, or whose delete stands. It is safe to repeat.
 func (e *StrayEffects) NewRevertRequest(epoch Epoch, key string, previous *pb.TxnResponse) *pb.TxnRequest {
 	revert := newDelete(key, "")
 	switch pairs := previous.Responses[0].GetResponseRange().Kvs; {
-	case len(pairs) == 0:
+	case len(pairs) == 0 || pairs[0].ModRevision < e.firstRevertedRevision:
 	case pairs[0].Lease == 0:
 		revert = newPut(key, pairs[0].Value, 0)
 	default:
