@@ -6,10 +6,15 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/zorvanne/cutover/internal/base/codec"
+	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/internal/network"
 	"github.com/zorvanne/cutover/internal/network/security"
@@ -32,6 +37,7 @@ func TestLimitsHoldInFrontOfStockEtcd(t *testing.T) {
 			s := startSite(t, testbed.Config{GatewayCount: 1, Etcd: programs})
 			address := s.Plan.Sites[0].Gateways[0].Address
 			s.checkEtcdPath(t, address)
+			s.checkServerRoles(t, address)
 			s.runStep(t, core.ActionRun)
 			s.checkEtcdPath(t, address)
 			if isTargetV2 {
@@ -42,6 +48,30 @@ func TestLimitsHoldInFrontOfStockEtcd(t *testing.T) {
 				s.checkRevokedTarget(t, address)
 			}
 		})
+	}
+}
+
+// checkServerRoles requires that the gateway at address shows the site's own servers only its status.
+func (s *site) checkServerRoles(t *testing.T, address string) {
+	planned := s.Plan.Sites[0]
+	for _, identity := range []security.Identity{
+		certs.GetNode(planned.Name, planned.Target), certs.GetGateway(planned.Name, planned.Gateways[0].Name),
+		{Role: security.RoleBridge, Site: planned.Name, Name: planned.Bridges[0].Name},
+	} {
+		// The name is a path from the directory of the site's clients.
+		peer, ctx := s.connectEtcd(t, address, "../../"+identity.String()), newContext(t)
+		for call, err := range map[string]error{
+			"get": getError(peer.Get(ctx, secretKey)), "put": getError(peer.Put(ctx, "key", "value")),
+			"grant": getError(peer.Grant(ctx, 60)), "watch": new(<-peer.Watch(ctx, secretKey, clientv3.WithRev(1))).Err(),
+			"snapshot": receiveError(
+				pb.NewMaintenanceClient(peer.ActiveConnection()).Snapshot(ctx, &pb.SnapshotRequest{})),
+		} {
+			if err == nil || !strings.Contains(err.Error(), "permission denied") {
+				t.Errorf("a %s of %s returned %v, expected a denial", call, identity, err)
+			}
+		}
+		_, err := etcd.ReadGatewayStatus(ctx, peer.ActiveConnection())
+		testsupport.RequireNoError(t, err)
 	}
 }
 

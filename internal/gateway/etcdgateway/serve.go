@@ -77,7 +77,7 @@ func NewServer(config Config) *Server {
 			Migration: config.Migration},
 	}}
 	return &Server{config: config, site: site, service: newService(site, config.Logger),
-		connections: &etcdconn.Table{IsGateway: true}}
+		connections: &etcdconn.Table{IsGateway: true, AdmitsOnlyClients: true}}
 }
 
 // Serve runs the gateway on listener, which it closes. When ctx ends, it lets its clients leave and returns nil.

@@ -72,7 +72,7 @@ func TestEtcdListenerLimitsEachRole(t *testing.T) {
 	listener := tls.NewListener(server.WrapEtcdListener(raw, own.Site, slog.New(slog.DiscardHandler)))
 	get := &kv.Request{Op: kv.Op{Range: &kv.RangeRequest{Keys: kv.SingleKey("key")}}}
 	for name, mayRead := range map[string]bool{
-		clientIdentity: true, "gateway/" + own.Site + "/first": true, "monitor/first": false, "operator/first": false,
+		clientIdentity: true, "monitor/first": false, "operator/first": false,
 		"orchestrator": false, "gateway/other/first": false, "bridge/other/first": false, "node/other/old": false,
 	} {
 		dial, dialed := securitytest.Issue(t, root, name).WrapDialer(network.DialTCP, own), make(chan net.Conn)

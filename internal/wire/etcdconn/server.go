@@ -12,6 +12,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/network/access"
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -33,6 +34,9 @@ func (t *Table) ServeConnection(ctx context.Context, server *grpcserver.Server, 
 	c := &connection{caller: Caller{Address: conn.RemoteAddr().String()}, stopSignal: make(chan struct{})}
 	c.host, _, _ = net.SplitHostPort(c.caller.Address)
 	c.caller.Identity, c.policy = identity.OmitLimits().String(), identity.NewPolicy()
+	if t.AdmitsOnlyClients && identity.Role != "" && identity.Role != security.RoleClient {
+		c.policy = access.NewEmptyPolicy(c.caller.Identity)
+	}
 	served := server.NewConnection(ctx, conn, account, grpcserver.Interceptors{
 		Unary: t.newUnaryInterceptor(c), Stream: t.newStreamInterceptor(c), ConvertError: convertOverloadError,
 	})

@@ -39,6 +39,8 @@ type Table struct {
 	// IsGateway makes a server that stops with an npm client serve for circuitBreakerPeriod first,
 	// because in a rolling restart that client may still avoid the gateway that has just returned.
 	IsGateway bool
+	// AdmitsOnlyClients permits no key to a certificate with another role. It can still read the server's status.
+	AdmitsOnlyClients bool
 
 	// waitingCalls maps each *Call that waits for the store to its outageAction.
 	waitingCalls sync.Map
