@@ -39,14 +39,15 @@ func (m *Machine) checkLockDelay() error {
 	return err
 }
 
-// CheckLeasedPut keeps a plain put with a lease out of the log while the lock delay of a restore would not refuse it.
-// No replica records this answer, so it is one after which the library repeats the request. put may be nil.
-func (v *View) CheckLeasedPut(put *kv.PutRequest) error {
-	if put == nil || put.Lease == 0 || v.Control.LockDelayEnd == 0 || v.Control.LockDelayTTL == 0 ||
+// CheckLeasedPut keeps a plain put with a lease out of the log while the lock delay of version 4 would not refuse it.
+// No replica records this answer, so code may be the final kv.CodeLockDelay only if no copy of the request exists.
+// After kv.CodeOverloaded the library repeats the request. put may be nil.
+func (v *View) CheckLeasedPut(put *kv.PutRequest, code kv.Code) *kv.Error {
+	if put == nil || put.Lease == 0 || v.Control.LockDelayEnd == 0 ||
 		v.Control.GetFeatureVersion() >= version.Version5 {
 		return nil
 	}
-	err := kv.NewError(kv.CodeOverloaded, "no key may be put with a lease during the lock delay of a restore")
+	err := kv.NewError(code, "no key may be put with a lease during the lock delay after a loss of writes")
 	err.RetryAfter = time.Second
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/zorvanne/cutover/internal/state"
 	"github.com/zorvanne/cutover/internal/state/lease"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 func newLeasedPut(key string) kv.Op {
@@ -62,6 +63,22 @@ func TestLockDelayAdmitsAPlainPutAtFeatureVersion4(t *testing.T) {
 	s.source.requireApply(s.newGrant())
 	requireCode(t, s.source.Apply(new(s.newLockRequest())), kv.CodeLockDelay)
 	s.source.requireApply(s.newWrite(kv.Request{Op: newLeasedPut("service")}))
+}
+
+// A node of v0.3.0 proposes the put without View.CheckLeasedPut.
+func TestKnownIssueOlderNodeAdmitsALeasedPutAfterAnOverride(t *testing.T) {
+	s := newTestSite(t)
+	s.source.requireApply(state.Command{
+		Upgrade: &state.Upgrade{Version: version.Version4, SeedID: s.source.getView().Control.Link.SeedID},
+	})
+	s.takeOver(s.source, time.Minute)
+	s.source.requireApply(s.newGrant())
+	put := newLeasedPut("lock")
+	if s.source.getView().CheckLeasedPut(put.Put, kv.CodeOverloaded) == nil {
+		t.Error("CheckLeasedPut returned nil, expected a refusal")
+	}
+	result := s.source.Apply(new(s.newWrite(kv.Request{Op: put})))
+	testsupport.ExpectFailure(t, "bug-restore-at-version-4", result.Error == nil, "the put passes the lock delay")
 }
 
 func TestShorterLockDelayDoesNotEndAnEarlierOne(t *testing.T) {

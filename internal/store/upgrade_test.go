@@ -3,6 +3,7 @@ package store_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -126,8 +127,30 @@ func TestRestoreAtVersion4AdmitsNoPlainPutWithALease(t *testing.T) {
 	restored.requireRestore(archive, backup.Options{})
 	put := newPut("lock", "second holder")
 	put.Op.Put.Lease = restored.do(&kv.Request{Grant: &kv.GrantRequest{TTLSeconds: 60}}).Leases[0].ID
-	if _, err := restored.nodes[0].Do(restored.newContext(), put); !errors.Is(err, kv.ErrOverloaded) {
+	node := restored.nodes[0]
+	// An etcd client's write has no id. It waits only after this error.
+	if _, err := node.Do(restored.newContext(), put); !errors.Is(err, kv.ErrLockDelay) {
+		t.Errorf("error without a request id is %v, expected %v", err, kv.ErrLockDelay)
+	}
+	put.ID = kv.RequestID{Writer: 1, Sequence: 1}
+	if _, err := node.Do(restored.newContext(), put); !errors.Is(err, kv.ErrOverloaded) {
 		t.Errorf("error is %v, expected %v", err, kv.ErrOverloaded)
+	}
+	control := node.GetView().Control
+	batch := &replication.WriteBatch{Epoch: control.Configuration.Epoch, Keyspace: control.Link.Keyspace}
+	for index, lease := range []kv.LeaseID{put.Op.Put.Lease, 0, put.Op.Put.Lease, 0} {
+		write := newPut(fmt.Sprint("key", index), "value")
+		write.ID, write.Op.Put.Lease = kv.RequestID{Writer: 2, Sequence: kv.RequestSequence(index + 1)}, lease
+		write.Floor = node.GetView().Position.Revision
+		batch.Writes = append(batch.Writes, write)
+	}
+	reply, err := node.ForwardWrites(restored.newContext(), batch)
+	testsupport.RequireNoError(t, err)
+	for index, write := range batch.Writes {
+		result, hasLease := reply.Results[index], write.Op.Put.Lease != 0
+		if (result.Response == nil) != hasLease || hasLease && result.Error.Code != kv.CodeOverloaded {
+			t.Errorf("write %d of the batch has the result %+v, expected a refusal: %t", index, result, hasLease)
+		}
 	}
 	restored.do(newPut("key", "without a lease"))
 }

@@ -38,6 +38,9 @@ func (n *Node) write(ctx context.Context, request *kv.Request, senderEpoch repli
 		step := attempt.BeginWrite(v.View)
 		// The first copy that leaves this node fixes the minimum revision of all retries.
 		if needsMinRevision && (step.Action == serving.Propose || step.Action == serving.Forward) {
+			if err := v.CheckLeasedPut(request.Op.Put, kv.CodeLockDelay); err != nil {
+				return nil, err
+			}
 			if err := n.raiseMinRevision(ctx, request); err != nil {
 				return nil, err
 			}
@@ -72,7 +75,7 @@ func (n *Node) raiseMinRevision(ctx context.Context, request *kv.Request) error 
 }
 
 func (n *Node) writeLocally(ctx context.Context, v *view, request *kv.Request) (*kv.Response, error) {
-	if err := v.CheckLeasedPut(request.Op.Put); err != nil {
+	if err := v.CheckLeasedPut(request.Op.Put, kv.CodeOverloaded); err != nil {
 		return nil, err
 	}
 	command := n.newWriteCommand(v.View, request)

@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -67,6 +68,11 @@ func (n *Node) writeBatchLocally(
 		return nil, kv.NewError(kv.CodeRefused, "cluster %s is at feature version %d, which has no batches of writes",
 			v.Name, v.Control.GetFeatureVersion())
 	}
+	for index, write := range writes {
+		if refusal := v.CheckLeasedPut(write.Op.Put, kv.CodeOverloaded); refusal != nil {
+			return n.writeBatchWithout(ctx, v, writes, index, refusal)
+		}
+	}
 	command := n.newWriteCommand(v.View, nil)
 	command.Writes = writes
 	result, err := n.commitWrite(ctx, v, command)
@@ -83,4 +89,18 @@ func (n *Node) writeBatchLocally(
 		}
 	}
 	return result.Writes, nil
+}
+
+// writeBatchWithout is writeBatchLocally with refusal as the result of the write at index, which stays out of the log.
+func (n *Node) writeBatchWithout(
+	ctx context.Context, v *view, writes []*kv.Request, index int, refusal *kv.Error,
+) (reply *replication.WriteResults, err error) {
+	reply = &replication.WriteResults{}
+	if others := slices.Concat(writes[:index], writes[index+1:]); len(others) > 0 {
+		if reply, err = n.writeBatchLocally(ctx, v, others); err != nil {
+			return nil, err
+		}
+	}
+	reply.Results = slices.Insert(reply.Results, index, replication.WriteResult{Error: refusal})
+	return reply, nil
 }
