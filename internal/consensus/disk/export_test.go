@@ -19,3 +19,10 @@ func ReplaceInodeReader(readInode func(path string) (uint64, error)) (restore fu
 	}
 	return func() { readFileIdentity = statFileIdentity }
 }
+
+// GetSegmentSize returns the bytes of the last segment without its padding.
+func (s *Store) GetSegmentSize() int {
+	s.log.mutex.Lock()
+	defer s.log.mutex.Unlock()
+	return int(s.log.size)
+}

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -168,6 +169,9 @@ func (s *Store) compareIdentities() (identityState, error) {
 		s.incompleteness = fmt.Errorf("the log ends at offset %d of segment %016x, expected offset %d of segment %016x",
 			end.Offset, end.Sequence, stored.End.Offset, stored.End.Sequence)
 	}
+	// A node's own segment that has only lost its padding is no copy. The node recovers it as a torn write.
+	isLogShort := s.incompleteness != nil
+	s.incompleteness = cmp.Or(s.incompleteness, s.log.truncation)
 	own, err := readFileIdentity(path)
 	if err != nil || stored.Own != (fileIdentity{}) && !stored.Own.matches(own) {
 		return identitiesDiffer, err
@@ -188,7 +192,7 @@ func (s *Store) compareIdentities() (identityState, error) {
 		}
 	}
 	switch hasSameBlobs := slices.EqualFunc(stored.Blobs, current.Blobs, fileIdentity.matches); {
-	case hasSameBlobs && s.incompleteness == nil:
+	case hasSameBlobs && !isLogShort:
 		s.log.identities = stored
 		return identitiesMatch, nil
 	case hasSameBlobs || isLogRecorded:

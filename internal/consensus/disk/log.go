@@ -43,8 +43,12 @@ type writeAheadLog struct {
 	identities identityRecord
 	// Invariant: syncedSize <= size, the valid bytes of the last segment.
 	size, syncedSize int64
-	record           logRecord
-	buffer           []byte
+	// paddedSize is a lower bound on the size of file.
+	paddedSize int64
+	// truncation, unless nil, says that the last segment was shorter at Open than its node has left it.
+	truncation error
+	record     logRecord
+	buffer     []byte
 	// failure is permanent. After a failed sync the page cache and the device may differ.
 	failure error
 }
@@ -151,6 +155,13 @@ func (l *writeAheadLog) writeRecord(record *logRecord) error {
 	if cap(frame) <= maxRetainedBufferBytes {
 		l.buffer = frame
 	}
+	if end := l.size + int64(len(frame)); end > l.paddedSize {
+		paddedSize, err := padFile(l.file, end)
+		if err != nil {
+			return err
+		}
+		l.paddedSize = paddedSize
+	}
 	for offset := 0; offset < len(frame); offset += maxWriteBytes {
 		if _, err := l.file.WriteAt(frame[offset:min(offset+maxWriteBytes, len(frame))],
 			l.size+int64(offset)); err != nil {
@@ -175,6 +186,7 @@ func (l *writeAheadLog) syncSegment(repeatableBytes int) error {
 	// Linux keeps the unwritten pages readable and reports the error only once,
 	// so the next sync or the next Open would take these records for durable.
 	truncateError := os.Truncate(l.getSegmentPath(l.segments[len(l.segments)-1].sequence), l.syncedSize)
+	l.paddedSize, _ = padFile(l.file, 0) // Without the padding, a restore asks for consent.
 	if IsFullError(err) && truncateError == nil && l.size-l.syncedSize == int64(repeatableBytes) {
 		l.size = l.syncedSize
 		return err

@@ -82,13 +82,13 @@ func newCrashImage(t *testing.T, backend disk.Backend, syncedCount int) crashIma
 	defer closeStore(t, store)
 	testsupport.RequireNoError(t, store.ResetLog())
 	path := listLogFiles(t, backend, directory, ".log")[0]
-	image := crashImage{entries: newEntries(1, 4, 1, 10), recordEnds: []int{len(readFile(t, path))}}
+	image := crashImage{entries: newEntries(1, 4, 1, 10), recordEnds: []int{store.GetSegmentSize()}}
 	for i := range image.entries {
 		testsupport.RequireNoError(t,
 			store.AppendLog(newHardState(1, uint64(i)), image.entries[i:i+1], i < syncedCount))
-		image.recordEnds = append(image.recordEnds, len(readFile(t, path)))
+		image.recordEnds = append(image.recordEnds, store.GetSegmentSize())
 	}
-	image.directory, image.data = copyDirectory(t, directory), readFile(t, path)
+	image.directory, image.data = copyDirectory(t, directory), readFile(t, path)[:store.GetSegmentSize()]
 	image.segmentPath = listLogFiles(t, backend, image.directory, ".log")[0]
 	return image
 }
@@ -188,7 +188,7 @@ func TestCrashBetweenStepsOfReset(t *testing.T) {
 		store := openStore(t, backend, directory)
 		testsupport.RequireNoError(t, store.ResetLog())
 		newSegment := listLogFiles(t, backend, directory, ".log")[0]
-		header := readFile(t, newSegment)
+		header := readFile(t, newSegment)[:store.GetSegmentSize()]
 		closeStore(t, store)
 
 		spare := filepath.Join(before, backend.LogDirectory, "0.spare")

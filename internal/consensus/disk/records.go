@@ -18,6 +18,8 @@ type segmentHeader struct {
 	// Identity is that of the segment's file. It counts while IdentityRecordID is the directory's identityRecord.ID.
 	Identity         fileIdentity `field:"6"`
 	IdentityRecordID uint64       `field:"7"`
+	// IsPadded means that the file only ever has a size that getPaddedSize returns.
+	IsPadded bool `field:"8"`
 }
 
 // logRecord is one call of AppendLog.

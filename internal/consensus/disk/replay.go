@@ -78,6 +78,10 @@ func (l *writeAheadLog) replay(sequences []uint64) error {
 		}
 		if err == nil && i == len(sequences)-1 {
 			err = checkTail(l.backend, data, &contents)
+			if size := int64(len(data)); contents.header.IsPadded && size != getPaddedSize(size) {
+				l.truncation = fmt.Errorf("log segment %016x has %d bytes, expected at least %d", sequence, size,
+					getPaddedSize(size))
+			}
 		}
 		if err != nil {
 			return fmt.Errorf("log segment %s: %w", path, err)

@@ -17,6 +17,9 @@ const (
 	// allocates no blocks, which halves the cost of a sync (journal/v2-disk-format.md).
 	maxSpareCount = 10
 
+	// paddingStepBytes is the step in which a segment's file grows, ahead of its records.
+	paddingStepBytes = 16 << 10
+
 	segmentSuffix = ".log"
 	spareSuffix   = ".spare"
 )
@@ -28,6 +31,26 @@ type segment struct {
 	// identity and identityRecordID are those of the segmentHeader.
 	identity         fileIdentity
 	identityRecordID uint64
+}
+
+// getPaddedSize returns the least file size that holds size bytes. It is odd, and so no multiple of a block. A crash
+// leaves such a size and a copy that ended early does not, although both may end in a partial record.
+func getPaddedSize(size int64) int64 {
+	return (size+paddingStepBytes-2)/paddingStepBytes*paddingStepBytes + 1
+}
+
+// padFile extends file to hold size bytes, without allocating blocks, and returns its new size.
+func padFile(file *os.File, size int64) (int64, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	if size = getPaddedSize(max(size, info.Size())); size != info.Size() {
+		if err := file.Truncate(size); err != nil {
+			return 0, err
+		}
+	}
+	return size, nil
 }
 
 func openLog(dataDirectory string, backend *Backend) (*writeAheadLog, error) {
@@ -90,6 +113,7 @@ func (l *writeAheadLog) startSegment(reset bool) error {
 	}
 	header := segmentHeader{
 		Salt: rand.Uint64(), PreviousSize: l.size, Reset: reset, State: l.state, IdentityRecordID: l.identities.ID,
+		IsPadded: true,
 	}
 	path := l.getSegmentPath(sequence)
 	headerSize, err := l.installSegment(l.sparePaths[len(l.sparePaths)-1], sequence, header)
@@ -112,7 +136,7 @@ func (l *writeAheadLog) startSegment(reset bool) error {
 		l.markSegmentsObsolete()
 	}
 	l.segments = append(l.segments, segment{sequence: sequence, identityRecordID: header.IdentityRecordID})
-	l.salt, l.size, l.syncedSize, l.recovered = header.Salt, headerSize, headerSize, nil
+	l.salt, l.size, l.syncedSize, l.paddedSize, l.recovered = header.Salt, headerSize, headerSize, 0, nil
 	return l.recordEnd()
 }
 
@@ -124,6 +148,9 @@ func (l *writeAheadLog) installSegment(sparePath string, sequence uint64, header
 	}
 	header.Identity, err = readFileIdentity(sparePath)
 	frame := l.backend.sealMessage(nil, &header, sequence)
+	if err == nil {
+		_, err = padFile(file, int64(len(frame)))
+	}
 	if err == nil {
 		_, err = file.WriteAt(frame, 0)
 	}
