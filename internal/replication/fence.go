@@ -33,6 +33,8 @@ type Witness struct {
 	// FencesAsync is for a dedicated gateway, which sees writes while no bridge mirrors them.
 	FencesAsync bool
 	watermark   Watermark
+	// firstSequence is that of the first watermark in its epoch, or 0.
+	firstSequence Sequence
 }
 
 // ObserveStatus returns the command that fences an async or standalone primary which has restarted without a change
@@ -49,15 +51,22 @@ func (w *Witness) ObserveStatus(status *Status) *Command {
 	// Each restart begins a branch with a later id. A lagging node may show an earlier restart.
 	hasRestarted := control.Lineage.GetCurrent().ID > seen.Branch
 	if hasRestarted && control.IsUsable() && control.Configuration.Mode == ModeAsync {
-		// It was verified or overridden. After a revert of the whole site, that history may reuse the epoch of seen.
-		seen = Watermark{Keyspace: control.Link.Keyspace, Epoch: control.Configuration.Epoch}
+		// It was verified or overridden. An override of a copy from before the epoch of seen may reuse that epoch, if
+		// the whole site was reverted. An override of any later copy has a higher one.
+		if fork, hasForked := seen.FindFork(status); !hasForked || fork.Sequence < w.firstSequence {
+			seen = Watermark{Keyspace: control.Link.Keyspace, Epoch: control.Configuration.Epoch}
+		}
 	}
 	if !hasRestarted || !seen.IsMissedBy(status) {
-		w.watermark = seen.RaiseTo(status)
+		next := seen.RaiseTo(status)
+		if next.Keyspace != w.watermark.Keyspace || next.Epoch != w.watermark.Epoch || w.firstSequence == 0 {
+			w.firstSequence = next.Position.Sequence
+		}
+		w.watermark = next
 		return nil
 	}
 	if mode := control.Configuration.Mode; mode == ModeSync || mode == ModeAsync && !w.FencesAsync {
-		return nil // It waits for the orchestrator or its standby.
+		return nil // It waits for the orchestrator.
 	}
 	return &Command{Fence: control.NewFence()}
 }

@@ -100,4 +100,19 @@ func TestWitnessFencesOnlyARestartThatHasLostChanges(t *testing.T) {
 			}
 		}
 	}
+
+	// The witness sees no status between the restart and the orchestrator's verification. An override could have reused
+	// the epoch only for a copy from before the witness's first status, which has the sequence 15.
+	for base, isFenced := range map[int]bool{14: false, 15: true, 19: true, 20: false} {
+		witness, status := replication.Witness{FencesAsync: true}, newStatus(1, 1000, 10, true)
+		status.Control.Configuration.Mode = replication.ModeAsync
+		witness.ObserveStatus(status)
+		status.Visible.Sequence, status.Visible.Revision = 20, 1005
+		witness.ObserveStatus(status)
+		status = newStatus(1, 2000, base, true)
+		status.Control.Configuration.Mode = replication.ModeAsync
+		if fence := witness.ObserveStatus(status); (fence != nil) != isFenced {
+			t.Errorf("verified at sequence %d: the fence is %+v, expected one: %t", base, fence, isFenced)
+		}
+	}
 }

@@ -71,10 +71,11 @@ func (m *Machine) resume(id replication.RestartID) {
 	}
 }
 
-// resumeIfFollowed proves a primary whose standby has applied its revision bump. That standby
-// holds nothing that the primary lacks, and can apply no change of a lost history any more.
+// resumeIfFollowed verifies a primary whose standby has applied its revision bump, before feature version 5. From then
+// on only the orchestrator does: a lagging standby lacks the same writes and epochs as a reverted primary.
 func (m *Machine) resumeIfFollowed(acknowledged replication.Position) {
-	if m.control.ClaimsAuthority(m.name) && acknowledged == m.position {
+	if m.control.GetFeatureVersion() < version.Version5 && m.control.ClaimsAuthority(m.name) &&
+		acknowledged == m.position {
 		m.resume(m.control.Restart.ID)
 	}
 }

@@ -133,6 +133,7 @@ func TestLeaseOutlivesALostQuorumButNotRepeatedHandovers(t *testing.T) {
 	time.Sleep((lease.MinTTLSeconds + 1) * time.Second)
 	s.source.startNode(1)
 	s.source.startNode(2)
+	s.source.resumeOnceFollowed()
 	if leases := s.source.do(&kv.Request{Renew: &kv.RenewRequest{IDs: []kv.LeaseID{5}}}).Leases; leases[0].TTLSeconds ==
 		0 {
 		t.Fatal("the lease expired while no renewal could be acknowledged")

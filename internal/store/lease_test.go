@@ -54,6 +54,7 @@ func TestPromoteAfterARestartKeepsTheGraceOfALeaseThatTheStandbyLacked(t *testin
 	})
 	stoppedClock := s.source.nodes[0].GetView().LeaseClock
 	s.startBridge()
+	s.source.resumeOnceFollowed()
 	s.promote()
 	testsupport.WaitUntil(t, lease.GraceDuration+testTimeout, "the lease clock advances", func() bool {
 		return s.target.nodes[0].GetView().LeaseClock > stoppedClock+replication.LeaseTime(time.Millisecond)

@@ -205,6 +205,7 @@ func TestBothClustersRestartFromDiskInSyncMode(t *testing.T) {
 	s.target.requireNoReply(newGet("after"))
 	s.source.requireNoReply(newGet("after"))
 	s.source.resume()
+	s.target.resumeOnceFollowed()
 	testsupport.WaitUntil(t, testTimeout, "the target serves", func() bool { return s.target.getStatus(0).Serving })
 	s.target.requireValue("before", "seed", before)
 	s.source.requireValue("after", "promote", after)

@@ -15,7 +15,7 @@ import (
 // takeBackup returns a function that restarts all nodes of c from their present disks.
 func (c *testCluster) takeBackup() (restore func()) {
 	restore = c.restartWithBackup()
-	testsupport.WaitUntil(c.t, testTimeout, "the standby has verified the primary", c.nodes[0].isReady)
+	c.resumeOnceFollowed()
 	return restore
 }
 
@@ -48,6 +48,16 @@ func (c *testCluster) waitUntilRecovered() {
 func (c *testCluster) resume() {
 	c.waitUntilRecovered()
 	c.execute(replication.Command{Resume: c.getStatus(0).Control.Restart.ID, Generation: 1})
+}
+
+// resumeOnceFollowed verifies the restarted primary c once its standby has applied the revision bump.
+func (c *testCluster) resumeOnceFollowed() {
+	testsupport.WaitUntil(c.t, testTimeout, "the standby follows the restarted primary", func() bool {
+		status := c.getStatus(0)
+		return !status.Recovering && status.Control.IsUnverified() && status.Acknowledged == status.Position
+	})
+	c.resume()
+	testsupport.WaitUntil(c.t, testTimeout, "the primary is verified", c.nodes[0].isReady)
 }
 
 // restoreAfterWrites makes primary lose writes to "key" that standby holds, and returns the revision of the last.

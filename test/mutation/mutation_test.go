@@ -90,6 +90,8 @@ var mutations = []mutation{
 		"return false && end.Sequence < expected.Sequence && ", discarded + "|status named the override"},
 	{"registration of a source", "replication/control.go", " && !c.IsRegistered()", "",
 		"serves beside the target|without the orchestrator"},
+	{"verification only by the orchestrator", "state/restart.go",
+		"m.control.GetFeatureVersion() < version.Version5 &&", "", "expected fenced|was visible, expected none"},
 	{"watermark of a bridge", "replication/fence.go", "!hasRestarted || !seen.IsMissedBy(status)",
 		"true || !hasRestarted", "was visible, expected none"},
 	{"watermark ends at an override", "orchestrator/core/watermark.go", " || next.Transition.LongestTTL > 0", "",

@@ -67,3 +67,19 @@ func TestKnownIssueUnwitnessedRevertLosesWrites(t *testing.T) {
 	}))
 	testsupport.ExpectFailure(t, "witnesses", hasResumed, "the source serves without its last writes")
 }
+
+// The orchestrator does not reach the source during the lost writes, so only the bridges have seen them.
+func TestKnownIssueBridgeDoesNotFenceARevertedAsyncPrimary(t *testing.T) {
+	s := newSite(1, nil)
+	s.allowsLoss, s.plan.RetentionBytes = true, new(int64(1<<30))
+	testsupport.RequireNoError(t, s.catchViolation(func() {
+		s.requireSteps(core.ActionSeed)
+		s.source.hidden, s.target.isolated = true, true
+		s.replaceDisks(s.source, s.saveDisks(s.source))
+		s.RunFor(time.Second)
+		s.heal()
+		s.RunFor(progressTimeout)
+	}))
+	testsupport.ExpectFailure(t, "bug-standby-verifies-reverted-primary", s.source.committed.IsAuthoritative(),
+		"the source serves without its last writes")
+}

@@ -283,13 +283,52 @@ func TestRestartOfEverythingNeedsNoOperator(t *testing.T) {
 	}
 }
 
-func TestStandbyVerifiesForARestartedPrimary(t *testing.T) {
+func TestRestartedPrimaryResumesOnceTheOrchestratorReturns(t *testing.T) {
 	runSequence(t, func(s *site) {
 		s.requireSteps(core.ActionSeed)
 		s.orchestrator.kill()
+		acknowledged := s.checker.head
 		s.source.crashAll()
 		s.source.restartAll()
+		s.requireNoWrite(3 * time.Second)
+		s.orchestrator.restart()
+		s.requireHistoryWith(acknowledged)
+	})
+}
+
+func TestBriefRestartOfTheSyncTargetCausesNoRollback(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.requireSteps(core.ActionRun)
+		expected := s.target.committed.Control.Configuration
+		s.orchestrator.kill()
+		s.target.crashAll()
+		s.target.restartAll()
+		s.RunFor(2 * time.Second)
+		s.orchestrator.restart()
 		s.requireWrites()
+		if actual := s.orchestrator.getRecord().Transition.To; actual != expected {
+			failf("the configuration is %+v, expected %+v", actual, expected)
+		}
+	})
+}
+
+// The orchestrator has stored a watermark from after the snapshot, and the standby has nothing from after it.
+func TestLaggingStandbyVerifiesNoRevertedPrimary(t *testing.T) {
+	runSequence(t, func(s *site) {
+		s.requireSteps(core.ActionSeed)
+		s.target.isolated = true
+		old := s.saveDisks(s.source)
+		s.orchestrator.kill()
+		s.replaceDisks(s.source, old)
+		s.source.restartAll()
+		s.target.isolated = false
+		s.requireNoWrite(3 * time.Second)
+		s.orchestrator.restart()
+		s.requireNoWrite(3 * time.Second)
+		if phase := s.source.committed.Control.Phase; phase != replication.PhaseFenced {
+			failf("the reverted source is %s, expected fenced", phase)
+		}
+		s.requireStep(core.Step{Action: core.ActionRecover, Primary: s.source.Name})
 	})
 }
 

@@ -21,6 +21,7 @@ func (t *tick) reconcileClusters() {
 	t.fenceStalePrimaries()
 	t.requestComparisons()
 	if t.dependsOnBothClusters() {
+		t.resumeFollowedPrimary()
 		t.chooseCopy()
 		return
 	}
@@ -118,6 +119,16 @@ func (t *tick) resumeStandby() {
 		t.sendResume(t.standby)
 	} else {
 		t.sendFence(t.standby)
+	}
+}
+
+// resumeFollowedPrimary lets a restarted sync primary continue once its standby has applied its revision bump. That
+// standby holds every write of the epoch, and only this log proves that no later epoch has let the primary write alone.
+func (t *tick) resumeFollowedPrimary() {
+	latest := t.primary.latest
+	if t.record.Applied && latest.Control.IsUnverified() && t.isExpectedPrimary(t.primary, latest) &&
+		latest.Acknowledged == latest.Position && !latest.HasUnconfirmedChanges() && !t.lacksWatermark(latest) {
+		t.sendResume(t.primary)
 	}
 }
 
