@@ -15,7 +15,10 @@ import (
 // takeBackup returns a function that restarts all nodes of c from their present disks.
 func (c *testCluster) takeBackup() (restore func()) {
 	restore = c.restartWithBackup()
-	c.resumeOnceFollowed()
+	if c.getStatus(0).Control.Configuration.Mode != replication.ModeStandalone {
+		c.resumeOnceFollowed()
+	}
+	testsupport.WaitUntil(c.t, testTimeout, "the primary is verified", c.nodes[0].isReady)
 	return restore
 }
 
@@ -57,7 +60,6 @@ func (c *testCluster) resumeOnceFollowed() {
 		return !status.Recovering && status.Control.IsUnverified() && status.Acknowledged == status.Position
 	})
 	c.resume()
-	testsupport.WaitUntil(c.t, testTimeout, "the primary is verified", c.nodes[0].isReady)
 }
 
 // restoreAfterWrites makes primary lose writes to "key" that standby holds, and returns the revision of the last.

@@ -62,7 +62,8 @@ func (s *site) checkServerRoles(t *testing.T, address string) {
 		peer, ctx := s.connectEtcd(t, address, "../../"+identity.String()), newContext(t)
 		for call, err := range map[string]error{
 			"get": getError(peer.Get(ctx, secretKey)), "put": getError(peer.Put(ctx, "key", "value")),
-			"grant": getError(peer.Grant(ctx, 60)), "watch": new(<-peer.Watch(ctx, secretKey, clientv3.WithRev(1))).Err(),
+			"grant": getError(peer.Grant(ctx, 60)),
+			"watch": new(<-peer.Watch(ctx, secretKey, clientv3.WithRev(1))).Err(),
 			"snapshot": receiveError(
 				pb.NewMaintenanceClient(peer.ActiveConnection()).Snapshot(ctx, &pb.SnapshotRequest{})),
 		} {
