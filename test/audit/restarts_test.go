@@ -224,8 +224,10 @@ var restartCases = []restartCase{
 	}},
 	{name: "async source restarts", state: moved, inject: restartRoles(source)},
 	{name: "async source restarts without an orchestrator", state: moved, inject: func(r *auditRun) {
-		defer r.killRoles(orchestrators)()
+		startOrchestrators := r.killRoles(orchestrators)
 		restartRoles(source)(r)
+		time.Sleep(loadInterval)
+		startOrchestrators()
 		r.waitForWrites()
 	}},
 	{name: "async source restarts without its standby", state: async, inject: func(r *auditRun) {
@@ -243,8 +245,10 @@ var restartCases = []restartCase{
 		isLossy: true},
 	{name: "sync target restarts", state: promoted, inject: restartRoles(target)},
 	{name: "sync target restarts without an orchestrator", state: promoted, inject: func(r *auditRun) {
-		defer r.killRoles(orchestrators)()
+		startOrchestrators := r.killRoles(orchestrators)
 		restartRoles(target)(r)
+		time.Sleep(loadInterval)
+		startOrchestrators()
 		r.waitForWrites()
 	}},
 	{name: "sync source restarts", state: promoted, inject: restartRoles(source)},
