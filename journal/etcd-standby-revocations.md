@@ -29,7 +29,7 @@ later delays nothing. The first version kept them in the leader's director, wher
 them. It also refused a reattach, which gave up the protection of sync mode for no gain.
 
 The proof is repeated before the drain, before the seal and before a takeover. It assumes that a runnable goroutine of etcd
-runs within a round trip, and that a refused connection means a stopped process, which a firewall that rejects can fake.
+runs within a round trip, and that refused connections at both addresses mean a stopped process, which a firewall that rejects can fake.
 A pause that begins between the last check and the seal's replay is a pause of the primary's leader.
 
 The first analysis would have let a takeover skip the proof, because it cannot wait. It waits: the alternative is a second holder.

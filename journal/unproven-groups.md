@@ -25,6 +25,8 @@ change, every promise must hold again after the next jump, and the operator may 
 | Only the orchestrator | Safe, but a source's power loss before the promote would block writes for as long as the orchestrator is down. |
 | The orchestrator, or a standby that applies the primary's jump | Chosen. The jump starts a new branch, so a standby that has applied it can apply nothing from the lost one. It needs no comparison code: the acknowledgement is the proof. |
 
+The standby's part was [later withdrawn](bugs/bug-standby-verifies-reverted-primary.md), because it can lag.
+
 The design said that an async primary "has nobody to wait for". That is wrong once a link exists: its disks may predate a promote. It now waits for
 either party. The cost is an outage if the source restarts while both the orchestrator and the target are gone; `recover --without-orchestrator` ends it.
 A standalone primary really knows nobody. It waits 1 s, in which the orchestrator or a bridge can fence it. That is the only timer here, and the only hole left.

@@ -7,7 +7,8 @@
 **Fix.** From feature version 5 the store records the owner, and hides the lease from other limited clients. See [lease owners](../lease-owners.md).
 
 **Still open.** The hash alone protects a lease in front of etcd, one from before version 5 or from etcd, and one whose id a client without limits chose. etcd stores nothing with a lease, and an anchor exists only from the seed to the retire.
-A chosen id's `GrantID` cannot change, because released libraries compute it.
+In front of etcd the id's 63 bits must therefore hold both the owner and a serial number that no stale client repeats, so a wider hash only trades one collision for the other.
+A key that names the owner would cost a revision for each grant, which direct clients would see before the seed and after the retire. A chosen id's `GrantID` cannot change, because released libraries compute it.
 
 **Cost.** 10 bytes in each request of a limited client, and 2 in each stored lease whose id the store chose.
 

@@ -10,9 +10,10 @@ A bridge's or gateway's certificate wrote through a dedicated gateway.
 **Fix.** In front of etcd, an identity of another site fails the handshake. The orchestrator, operators and monitors get a policy that permits no key, because the plan's `tls` certificate, which polls the status, may be one of them.
 A dedicated gateway answers a session of a bridge or gateway with `Unavailable`, after which it tries another address.
 
-In front of etcd, the site's own nodes, bridges and gateways keep full access: each of them already holds or copies every key. The manual said otherwise of bridges and gateways, and was corrected.
+At first the site's own nodes, bridges and gateways kept full access in front of etcd, because each holds or copies every key. A third tester showed that a v2 standby's key could then write to the primary, which it otherwise cannot.
+That gateway now gives keys only to a client's identity, or to a certificate without one. Any other role gets the status.
 
 **Cost.** None.
 
-**Test.** `TestEtcdListenerLimitsEachRole` in `internal/network/security`, and `TestGatewayServesNoSessionOfABridgeOrGateway` in `muxserver`.
+**Test.** `TestLimitsHoldInFrontOfStockEtcd` in `test/authorization` (`external`), `TestEtcdListenerLimitsEachRole` in `internal/network/security`, and `TestGatewayServesNoSessionOfABridgeOrGateway` in `muxserver`.
 The tester's script for the second excused a role that a table in the manual listed. That table is gone, and the script now excuses none.

@@ -11,3 +11,4 @@ A second tester crashed the supervisor, whose status 2 passed for the command's.
 that would need a cgroup or a PID namespace, and so privileges. The fencing token covers that case.
 
 **Test.** The cases "supervisor killed" and "supervisor crashed" of `cli` TestLockCommandEndsWithItsDescendants.
+`TestKnownIssueWorkerOutlivesBothProcessesOfTheLockCommand` is an expected failure.

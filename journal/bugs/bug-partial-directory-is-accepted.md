@@ -13,6 +13,6 @@ A short log is not treated as corrupt, which would move aside the data of a whol
 
 **Cost.** Two more syncs for each 8 MiB of log, on the append path, and at a stop. They were not timed. Rehearsals deleted the record to emulate a volume snapshot, and now write a new one.
 
-**What remains.** The copy of a crashed node that ends inside its last segment equals a torn write.
+The copy of a crashed node that ends inside its last segment needed [another fix](bug-truncated-copy-of-crashed-node.md).
 
 **Tests.** `disk` TestRestoreOfOnlyTheChangedFilesIsACopy; `consensus` TestIncompleteCopyIsNotRead and TestNodeWithoutItsMembersRootRejoins.

@@ -25,7 +25,7 @@ used to excuse the pause of any member of either cluster, and now excuses only t
 | Find | Result |
 |---|---|
 | A source with `--listen-client-http-urls` has no `/metrics` at its client address. It could be promoted, and never rolled back. | The inspection refuses a member of either cluster that does not show its proposals: `TestMemberWithoutProposalMetricsIsRefused`. |
-| A paused leader whose client address refused connections, as behind kube-proxy, counted as stopped. A lock got a second holder. | An open peer address now refutes that: `TestMemberIsStoppedOnlyIfItsPeerAddressIsClosedToo`. It stays open if the orchestrator cannot reach that address either. Requiring a refusal there would block every recovery behind a firewall that drops those packets. |
+| A paused leader whose client address refused connections, as behind kube-proxy, counted as stopped. A lock got a second holder. | [Its peer address must refuse too](bug-refusing-member-counts-as-stopped.md). |
 | If the machine of the source's leader is lost during the drain of a rollback, revocations wait until that member is removed. | Open. It needs the cancellation of a decided rollback. The alert `takeover_blocked` now names the member. |
 | A stall of the target decided a forced rollback that waited for a lost member, and excluded every later detach. | It is not decided while it cannot be applied: `TestBlockedTakeoverIsNotDecided`. |
-| The revert of a misplaced delete gives the key a new create revision, which reorders a lock's queue. | Open. Keeping the delete would apply half of a transaction. |
+| The revert of a misplaced delete gives the key a new create revision, which reorders a lock's queue. | [A replay that only deletes is kept](bug-revert-reorders-lock-queue.md). |

@@ -15,9 +15,17 @@ The restore of an etcd snapshot, or of a backup from v0.3.0, [continues at versi
 | Apply the rule whenever `LockDelayTTL` is set | A node may still return to v0.3.0, which ignores that field. The replicas would diverge. |
 | Answer `ErrLockDelay` before the log | That error is final, and no replica would record it. A delayed copy of the request could take effect later. |
 | Propose the put as a transaction, which version 4 refuses | If the delay ends first, the recorded reply has the wrong form. |
-| **Answer `ErrOverloaded` before the log** | The library and gateways repeat the put until it gets the recorded answer. An etcd client of a node gets `too many requests` instead of waiting. |
+| **Answer `ErrOverloaded` before the log** | The library and gateways repeat the put until it gets the recorded answer. |
 
-**Test.** `TestRestoreAtVersion4AdmitsNoPlainPutWithALease`.
+A second tester read three gaps in that, and a test confirmed each:
+
+- A standby's batch of writes bypassed the check. Each leased put of a batch is now refused by itself.
+- An etcd client of a node got `too many requests`. The node gives such a write its id, so before the first copy leaves it can answer `ErrLockDelay`, after which the call waits.
+- The check covered a restore, but not an override. It now covers every lock delay.
+
+A node of v0.3.0 or earlier proposes the put without that check, and the replicas must agree with it. The same holds for the older rules of v0.2.0: a running release cannot be changed, only replaced.
+
+**Tests.** `TestRestoreAtVersion4AdmitsNoPlainPutWithALease`. `TestKnownIssueOlderNodeAdmitsALeasedPutAfterAnOverride` is an expected failure.
 
 ## Gateways
 

@@ -10,6 +10,26 @@ So a witness starts afresh when an async primary serves on a newer branch.
 
 At first bridges did so too, and CI failed: in `TestStandbyOfARestoredPrimaryDoesNotReadTheLostHistory` a bridge fenced the source only if its last poll had seen the lost writes. The same race threatened a revert of both clusters under a running bridge, which `TestRunningBridgeMirrorsAfterBothClustersAreRestored` requires to continue. So a bridge leaves an async primary to its standby, which has what the bridge has seen unless it was down or lagged. That case stays open.
 
-**Cost.** The fence races with the standby's verification. A witness that loses the race reports nothing.
+## The standby's verification
 
-**Test.** `replication` TestWitnessFencesOnlyARestartThatHasLostChanges, and `simulation` TestSeedNumberDoesNotReturnAfterEveryGroupForgotIt for the first attempt.
+That fence still raced with the standby's acknowledgement, and so did the orchestrator's. The cause was the rule itself: a standby that has applied the primary's bump proves only that it holds nothing more.
+In sync mode it may also lack a detach, after which the primary wrote alone.
+
+| Option | Result |
+|---|---|
+| Delay the standby's verification | A timer, and an orchestrator can be down for longer. Not built. |
+| Let it verify only if it was not lagging | It cannot know: both clusters look the same after a power loss and after a revert to the standby's position. |
+| **Only the orchestrator verifies, from feature version 5** | Built. Its watermark and its epochs are then always consulted first. |
+
+Without more, every brief restart of a sync target would have ended in a forced rollback. So the orchestrator applies the former rule there, for the epoch that its log has decided.
+
+A gateway can still lose the race with the orchestrator, if only the gateway has seen the lost writes. It now fences afterwards, provided that the copy is from after the gateway's first status in that epoch.
+An override of such a copy has a higher epoch, so this cannot hit the case in which the first attempt failed.
+
+**Cost.** A primary whose quorum restarts during a migration waits for an orchestrator, as a registered source already did. Before, a running standby was enough.
+`TestStandbyVerifiesForARestartedPrimary` required the unsafe rule, and became `TestRestartedPrimaryResumesOnceTheOrchestratorReturns`. Six tests of `store` that have no orchestrator now send its command at the point where the standby verified.
+Two cases of the audit now start the orchestrators before they require writes.
+
+**What remains.** The orchestrator lacks the lost writes too, and only a bridge has seen them, or a gateway that started after the snapshot and loses the race. `TestKnownIssueBridgeDoesNotFenceARevertedAsyncPrimary` is an expected failure.
+
+**Test.** `simulation` TestLaggingStandbyVerifiesNoRevertedPrimary with a mutation, and TestBriefRestartOfTheSyncTargetCausesNoRollback; `replication` TestWitnessFencesOnlyARestartThatHasLostChanges, and `simulation` TestSeedNumberDoesNotReturnAfterEveryGroupForgotIt for the first attempt.
