@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
 	"slices"
 
@@ -28,7 +29,7 @@ type etcdRevision struct {
 	digest uint64
 	// isRecorded is false if the revision changes only reserved keys, or those of a bulk_delete.
 	isRecorded bool
-	// isReplayed is true if the revision puts the mirror's cursor.
+	// isReplayed is true if the revision puts the mirror's cursor, other than by starting or stopping it.
 	isReplayed bool
 }
 
@@ -39,7 +40,8 @@ func (h *etcdHistory) addEvent(event *mvccpb.Event) {
 	}
 	revision := &h.revisions[len(h.revisions)-1]
 	if protocol.IsReserved(pair.Key) {
-		revision.isReplayed = revision.isReplayed || string(pair.Key) == cursorKey && event.Type == mvccpb.PUT
+		revision.isReplayed = revision.isReplayed ||
+			string(pair.Key) == cursorKey && event.Type == mvccpb.PUT && !isOwnCursor(pair.Value)
 		return
 	}
 	revision.isRecorded = revision.isRecorded || !bytes.HasPrefix(pair.Key, []byte(bulkPrefix))
@@ -47,6 +49,13 @@ func (h *etcdHistory) addEvent(event *mvccpb.Event) {
 		revision.digest, uint64(event.Type), maphash.Bytes(eventSeed, pair.Key), maphash.Bytes(eventSeed, pair.Value),
 		uint64(pair.CreateRevision), uint64(pair.Version), uint64(pair.Lease),
 	})
+}
+
+// isOwnCursor reports whether value starts or stops a cursor, which a cluster does in a revision of its own.
+func isOwnCursor(value []byte) bool {
+	var cursor protocol.Cursor
+	size, err := binary.Decode(value, binary.BigEndian, &cursor)
+	return err == nil && size == len(value) && cursor.Revision <= 0
 }
 
 // getLast returns 0 for an empty history.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/kv"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // newEtcdHistory puts the keys of each element of revisions in one revision, from first on.
@@ -41,5 +43,18 @@ func TestEtcdHistoriesAreComparedWithoutReservedKeys(t *testing.T) {
 	actual, expected := listReservedRevisions([]*etcdHistory{target, source, source}), [][2]kv.Revision{{3, 3}, {6, 7}}
 	if !slices.Equal(actual, expected) {
 		t.Errorf("the reserved revisions are %v, expected %v", actual, expected)
+	}
+}
+
+func TestOnlyAnAdvanceOfTheCursorIsAReplay(t *testing.T) {
+	for cursorRevision, expectsFork := range map[int64]bool{2: false, 0: true, -1: true} {
+		value, err := binary.Append(nil, binary.BigEndian, protocol.Cursor{Link: 1, Revision: cursorRevision})
+		testsupport.RequireNoError(t, err)
+		standby := &etcdHistory{}
+		standby.addEvent(&mvccpb.Event{Kv: &mvccpb.KeyValue{Key: []byte(cursorKey), Value: value, ModRevision: 2}})
+		expected := etcdComparison{difference: 2, isFork: expectsFork}
+		if actual := compareEtcdHistories(newEtcdHistory(2, []string{"a"}), standby); actual != expected {
+			t.Errorf("a cursor at %d gave %+v, expected %+v", cursorRevision, actual, expected)
+		}
 	}
 }
