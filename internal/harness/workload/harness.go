@@ -151,10 +151,9 @@ func (h *Harness) Scan(scan history.Scan, send func(*kv.Request) (*kv.Response, 
 	scan.Site = a.siteIndex
 	id := a.writer.BeginScan(scan)
 	for _, keys := range a.keyspaces {
-		remaining := a.shapes.GetRange(keys.getWholeScope())
-		for {
+		for ranges := keys.listScanRanges(a.shapes); len(ranges) > 0; {
 			request := kv.RangeRequest{
-				Keys: remaining, Limit: int64(keys.pageKeyCount), Revision: scan.Revision, SkipCount: true,
+				Keys: ranges[0], Limit: int64(keys.pageKeyCount), Revision: scan.Revision, SkipCount: true,
 			}
 			// A monotonic read at the node's own revision is answered from its own data.
 			response, err := send(&kv.Request{Op: kv.Op{Range: &request}, Monotonic: true, Floor: scan.Revision})
@@ -164,9 +163,10 @@ func (h *Harness) Scan(scan history.Scan, send func(*kv.Request) (*kv.Response, 
 			page := response.Result.Range
 			a.writer.RecordScanItems(id, a.convertKeyValues(page.KVs))
 			if !page.More || len(page.KVs) == 0 {
-				break
+				ranges = ranges[1:]
+			} else {
+				ranges[0].Key = append(slices.Clip(page.KVs[len(page.KVs)-1].Key), 0)
 			}
-			remaining.Key = append(slices.Clip(page.KVs[len(page.KVs)-1].Key), 0)
 		}
 	}
 	a.writer.EndScan(id)

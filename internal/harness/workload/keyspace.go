@@ -1,18 +1,22 @@
 package workload
 
 import (
+	"bytes"
 	"maps"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/zorvanne/cutover/internal/harness/history"
 	"github.com/zorvanne/cutover/internal/harness/scenario"
+	"github.com/zorvanne/cutover/kv"
 )
 
 const (
 	// A paginated read asks for about pageBytes, and for at most maxPageKeys keys.
 	pageBytes   = 1 << 20
 	maxPageKeys = 1000
+	// scanRangeKeyCount is about the number of preloaded keys in each range of a scan.
+	scanRangeKeyCount = 10_000
 )
 
 // keyspace selects the keys, prefixes and value sizes of one keyspace. It is immutable.
@@ -88,6 +92,24 @@ func (k *keyspace) sampleScope(scope scenario.Scope, random *rand.Rand) history.
 
 func (k *keyspace) getWholeScope() history.Scope {
 	return history.Scope{Type: history.ScopeKeyspace, Key: history.NewKey(k.index, 0)}
+}
+
+// listScanRanges divides the whole keyspace at some of its prefixes. etcd counts every key of a page's range, so pages
+// that all reached to the last key would take quadratic time.
+func (k *keyspace) listScanRanges(shapes history.Keyspaces) []kv.KeyRange {
+	rangeCount := min(k.keyCount/scanRangeKeyCount, k.prefixCount)
+	var starts [][]byte
+	for index := uint64(1); index < rangeCount; index++ {
+		prefix := history.NewKey(k.index, index*k.prefixCount/rangeCount)
+		starts = append(starts, shapes.GetRange(history.Scope{Type: history.ScopePrefix, Key: prefix}).Key)
+	}
+	slices.SortFunc(starts, bytes.Compare)
+	var ranges []kv.KeyRange
+	remaining := shapes.GetRange(k.getWholeScope())
+	for _, start := range starts {
+		ranges, remaining.Key = append(ranges, kv.KeyRange{Key: remaining.Key, End: start}), start
+	}
+	return append(ranges, remaining)
 }
 
 // sampleBatch selects a key and those that follow it in its prefix, wrapping
