@@ -19,6 +19,9 @@ const (
 	renewalInterval = 250 * time.Millisecond
 	// takeoverDelay times a bridge's rank is for how long it lets the others fall behind before it sends too.
 	takeoverDelay = 150 * time.Millisecond
+	// standbyRetryTimeout is for how long a mirror keeps the reader of a long backlog while the calls to the standby
+	// fail. A new reader would have to copy another snapshot.
+	standbyRetryTimeout = 15 * time.Second
 )
 
 // Transport sends a bridge's proposals to one cluster. Only a later read says whether one was applied. However late it
@@ -102,7 +105,7 @@ func (b *Bridge) followLink(ctx context.Context, standby protocol.Side) error {
 	if err != nil {
 		return err
 	}
-	err = b.sendReplays(ctx, standby, mirror)
+	err = b.sendReplays(ctx, standby, mirror, from.Revision-mirror.GetPosition() > maxLeaderBacklog)
 	if errors.Is(err, protocol.ErrReplayTooLarge) {
 		err = errors.Join(err, b.stopCursor(ctx, standby, mirror))
 	}
@@ -148,19 +151,37 @@ func (b *Bridge) isCursorCompacted(ctx context.Context, standby protocol.Side, p
 	return err == nil && mirror.GetPosition() == position
 }
 
-func (b *Bridge) sendReplays(ctx context.Context, standby protocol.Side, mirror *protocol.Mirror) error {
+func (b *Bridge) sendReplays(ctx context.Context, standby protocol.Side, mirror *protocol.Mirror, hasLongBacklog bool,
+) error {
 	primary := b.Clusters[standby.GetOther()]
 	reader := primary.OpenMirrorReader(ctx, mirror.GetPosition())
 	defer reader.Close()
 	countKeys, leases := newKeyCounter(ctx, primary), &leasePreparer{Site: b.Site, standby: standby}
 	var unadded []protocol.Revision
+	progressTime := b.Clock.GetTime()
+	// checkRetry returns nil if the mirror goes on after err, that of a call to the standby.
+	checkRetry := func(err error) error {
+		if err == nil || !hasLongBacklog || errors.Is(err, protocol.ErrReplayTooLarge) ||
+			b.Clock.GetTime()-progressTime >= standbyRetryTimeout || b.Clock.Sleep(ctx, idleInterval) != nil {
+			return err
+		}
+		b.ReportError(standby, err)
+		return nil
+	}
 	for {
 		to, err := b.ReadState(ctx, standby, 0)
 		if err != nil {
-			return err
+			if err := checkRetry(err); err != nil {
+				return err
+			}
+			continue
 		}
+		position := mirror.GetPosition()
 		if err := mirror.Observe(to, b.Clock.GetTime()); err != nil {
 			return err
+		}
+		if mirror.IsIdle() || mirror.GetPosition() > position {
+			progressTime = b.Clock.GetTime()
 		}
 		if b.Rank > 0 && mirror.IsOvertaken() {
 			b.isSending.Store(false)
@@ -184,7 +205,7 @@ func (b *Bridge) sendReplays(ctx context.Context, standby protocol.Side, mirror 
 			return err
 		}
 		if batch := mirror.TakeBatch(b.Clock.GetTime()); len(batch) > 0 {
-			if err := b.Transports[standby].Send(ctx, mirror.GetTerm(), batch); err != nil {
+			if err := checkRetry(b.Transports[standby].Send(ctx, mirror.GetTerm(), batch)); err != nil {
 				return err
 			}
 		}

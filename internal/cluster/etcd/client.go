@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/codes"
@@ -92,12 +94,18 @@ func (c *Client) invoke(ctx context.Context, method string, request, response an
 }
 
 func (c *Client) callMember(ctx context.Context, call func(context.Context, *member) error) error {
+	return c.callSelected(ctx, c.selectMember, call)
+}
+
+func (c *Client) callSelected(ctx context.Context, selectCallee func() *member,
+	call func(context.Context, *member) error,
+) error {
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 	}
-	ctx, selected, endCall, err := c.beginCall(ctx)
+	ctx, selected, endCall, err := c.beginCall(ctx, selectCallee)
 	if err != nil {
 		return err
 	}
@@ -106,6 +114,8 @@ func (c *Client) callMember(ctx context.Context, call func(context.Context, *mem
 	switch {
 	case err == nil:
 		c.recordAnswer(selected)
+	case status.Convert(err).Message() == rpctypes.ErrTooManyRequests.Error():
+		return rpctypes.ErrGRPCRequestTooManyRequests // etcd sends this refusal of a proposal with the code Unknown.
 	case errors.Is(context.Cause(ctx), errAbandoned):
 		return status.Errorf(codes.Unavailable, "etcd member %s: %v", selected.address, errAbandoned)
 	}
@@ -166,16 +176,22 @@ func (c *Client) ListLeaseIDs(ctx context.Context) (leaseIDs []int64, err error)
 func (c *Client) InspectLease(ctx context.Context, leaseID int64, withKeys bool) (*pb.LeaseTimeToLiveResponse, error) {
 	var response pb.LeaseTimeToLiveResponse
 	request := &pb.LeaseTimeToLiveRequest{ID: leaseID, Keys: withKeys}
-	return &response, c.invoke(ctx, pb.Lease_LeaseTimeToLive_FullMethodName, request, &response)
+	return &response, c.callSelected(ctx, c.selectLeader, func(ctx context.Context, selected *member) error {
+		return selected.Invoke(ctx, pb.Lease_LeaseTimeToLive_FullMethodName, request, &response)
+	})
 }
 
-// WriteSnapshot copies to output a snapshot that holds every write from before the call.
+// WriteSnapshot copies to output a snapshot that holds every write from before the call. It prefers a follower,
+// because the copy slows its member, and the leader has the clients' calls.
 func (c *Client) WriteSnapshot(ctx context.Context, output io.Writer) error {
-	_, selected, endCall, err := c.beginCall(ctx)
+	_, selected, endCall, err := c.beginCall(ctx, c.selectMember)
 	if err != nil {
 		return err
 	}
 	endCall() // A long copy must outlast an election or a stall, which cancel the member's other calls.
+	if c.v2Nodes == nil {
+		selected = cmp.Or(c.findUsableFollower(), selected)
+	}
 	readContext, cancel := context.WithTimeout(ctx, snapshotIdleTimeout)
 	defer cancel()
 	if _, err := selected.readHeader(readContext); err != nil {

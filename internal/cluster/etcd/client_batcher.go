@@ -11,6 +11,9 @@ const (
 	spareWorkerDelay = 50 * time.Millisecond
 	// spareWorkerCount suffices for executions of up to callTimeout.
 	spareWorkerCount = int(callTimeout / spareWorkerDelay)
+	// spareItemLimit is the number of items in progress from which no spare worker starts. Executions are then slow
+	// for their size, and more of them would only slow each other.
+	spareItemLimit = 2048
 )
 
 // Batcher merges concurrent calls into executions. A call's execution starts after the call does.
@@ -22,6 +25,8 @@ type Batcher[Item, Result any] struct {
 	next            *batch[Item, Result]
 	freeWorkerCount int
 	freeSpareCount  int
+	// executingCount is the number of items in the executions in progress.
+	executingCount int
 }
 
 type batch[Item, Result any] struct {
@@ -79,7 +84,12 @@ func (b *Batcher[Item, Result]) runSpareWorker(waiting *batch[Item, Result]) {
 	if b.next != waiting {
 		return
 	}
+	if b.executingCount >= spareItemLimit {
+		time.AfterFunc(spareWorkerDelay, func() { b.runSpareWorker(waiting) })
+		return
+	}
 	b.next = nil
+	b.executingCount += len(waiting.items)
 	b.freeSpareCount--
 	b.mutex.Unlock()
 	b.executeBatch(waiting)
@@ -90,6 +100,9 @@ func (b *Batcher[Item, Result]) runSpareWorker(waiting *batch[Item, Result]) {
 func (b *Batcher[Item, Result]) executeBatch(taken *batch[Item, Result]) {
 	taken.result, taken.err = b.execute(taken.items)
 	close(taken.done)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.executingCount -= len(taken.items)
 }
 
 // takeBatch frees the worker if it returns nil.
@@ -100,6 +113,8 @@ func (b *Batcher[Item, Result]) takeBatch() *batch[Item, Result] {
 	b.next = nil
 	if taken == nil {
 		b.freeWorkerCount++
+	} else {
+		b.executingCount += len(taken.items)
 	}
 	return taken
 }

@@ -93,8 +93,13 @@ func (m *member) isUnresponsive(now time.Time, timeout time.Duration) bool {
 // read began at start. A leader finishes a large write after its followers, because it also has the watches and the
 // reply. A v2 follower names its leader otherwise, so it never matches.
 func (m *member) isApplying(start time.Time, other *pb.StatusResponse) bool {
-	return m.isHealthy && other.Leader == m.status.Header.MemberId && other.RaftTerm == m.status.RaftTerm &&
-		start.Sub(m.runningTime) < idleTimeout-probeInterval && !m.isUnresponsive(start, maxApplyDuration)
+	return m.isHealthy && m.isLeaderOf(other) && start.Sub(m.runningTime) < idleTimeout-probeInterval &&
+		!m.isUnresponsive(start, maxApplyDuration)
+}
+
+// isLeaderOf reports whether other names m, which must have a status, as its leader.
+func (m *member) isLeaderOf(other *pb.StatusResponse) bool {
+	return other.Leader == m.status.Header.MemberId && other.RaftTerm == m.status.RaftTerm
 }
 
 func (m *member) isUsable(now time.Time) bool {
@@ -358,12 +363,26 @@ func (s *memberSet) selectMember() *member {
 	return nil
 }
 
-// beginCall returns a member, and the context of a call to it, which endCall cancels. It fails with ErrNotSent if no
-// member becomes usable within stallTimeout.
-func (s *memberSet) beginCall(ctx context.Context) (_ context.Context, _ *member, endCall func(), err error) {
+// selectLeader is selectMember for a call that only the leader can execute, so it keeps a leader that is merely slow.
+// A follower refuses a proposal, and forwards each renewal in an HTTP request of its own, whose TLS handshakes slow the
+// leader further. It needs s.mutex.
+func (s *memberSet) selectLeader() *member {
+	selected := s.selectMember()
+	for _, candidate := range s.members {
+		if selected != nil && candidate.isHealthy && candidate.isLeaderOf(selected.status) {
+			return candidate
+		}
+	}
+	return selected
+}
+
+// beginCall returns the result of selectCallee, and the context of a call to it, which endCall cancels. It fails with
+// ErrNotSent if no member becomes usable within stallTimeout.
+func (s *memberSet) beginCall(ctx context.Context, selectCallee func() *member,
+) (_ context.Context, _ *member, endCall func(), err error) {
 	for start := time.Now(); ; {
 		s.mutex.Lock()
-		selected, probed := s.selectMember(), s.probed
+		selected, probed := selectCallee(), s.probed
 		if selected != nil {
 			selected.recordCall(time.Now())
 			callContext, cancel := context.WithCancelCause(ctx)

@@ -12,26 +12,36 @@ import (
 )
 
 const (
-	// renewalStreamCount bounds the streams of one Renew. etcd renews the leases of a stream one at a time. Before
-	// 3.7, each waits until the member has applied its committed entries, which takes tens of milliseconds under load.
+	// A Renew has a stream for each lease up to renewalStreamCount, and then one for each leasesPerStream. etcd renews
+	// the leases of a stream one at a time. Before 3.7, each waits until the member has applied its committed entries,
+	// which takes tens of milliseconds under load.
 	renewalStreamCount = 64
-	// maxIdleStreamCount bounds the streams that a member keeps for later renewals.
-	maxIdleStreamCount = 8 * renewalStreamCount
+	leasesPerStream    = 4
+	// maxStreamCount bounds the streams of one Renew, and those that a member keeps for later ones. With TLS, etcd
+	// searches all streams of a connection for each frame that it sends.
+	maxStreamCount = 1024
+	// streamIdleTimeout therefore ends the streams that only a past burst has needed.
+	streamIdleTimeout = time.Second
 	// overdueCheckDelay is for how long a renewal is unanswered before its lease is inspected for an overdueHandler.
 	overdueCheckDelay = 200 * time.Millisecond
 	// unanswered is no TTL.
 	unanswered = -1
 )
 
-// overdueHandler gets the id of a lease whose renewal is unanswered, and that has less than a second left. etcd holds
-// the renewal of an overdue lease, and the rest of its stream, until it has revoked that lease.
-type overdueHandler func(leaseID int64)
+// overdueHandler finds overdue leases. etcd holds the renewal of one, and the rest of its stream, until it has revoked
+// that lease.
+type overdueHandler struct {
+	// isSuspect reports whether a lease whose renewal is unanswered needs an inspection.
+	isSuspect func(leaseID int64) bool
+	// report gets each inspected lease that has less than a second left.
+	report func(leaseID int64)
+}
 
 type overdueHandlerKey struct{}
 
-// withOverdueHandler makes each Client.Renew with the returned context report to handle.
-func withOverdueHandler(ctx context.Context, handle overdueHandler) context.Context {
-	return context.WithValue(ctx, overdueHandlerKey{}, handle)
+// withOverdueHandler makes each Client.Renew with the returned context report to handler.
+func withOverdueHandler(ctx context.Context, handler overdueHandler) context.Context {
+	return context.WithValue(ctx, overdueHandlerKey{}, handler)
 }
 
 // renewalStream has no unanswered request while it is idle.
@@ -41,6 +51,8 @@ type renewalStream struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	ttls   chan int64
+	// releaseTime is guarded by streamPool.mutex.
+	releaseTime time.Time
 }
 
 // receiveAnswers also runs while the stream is idle, because gRPC reports a lost connection only to Recv.
@@ -89,17 +101,22 @@ func (p *streamPool) takeStream(open func() (*renewalStream, error)) (*renewalSt
 func (p *streamPool) releaseStream(stream *renewalStream) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.openingCount > 0 || len(p.idleStreams) == maxIdleStreamCount {
+	if p.openingCount > 0 || len(p.idleStreams) == maxStreamCount {
 		stream.cancel(nil)
 		return
 	}
+	stream.releaseTime = time.Now()
 	p.idleStreams = append(p.idleStreams, stream)
+	for stream.releaseTime.Sub(p.idleStreams[0].releaseTime) > streamIdleTimeout {
+		p.idleStreams[0].cancel(nil)
+		p.idleStreams[0], p.idleStreams = nil, p.idleStreams[1:]
+	}
 }
 
 // Renew renews leaseIDs roughly in their order. With an error it returns the TTLs of a prefix of them.
 // The timeout applies to each answer.
 func (c *Client) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) {
-	ctx, selected, endCall, err := c.beginCall(ctx)
+	ctx, selected, endCall, err := c.beginCall(ctx, c.selectLeader)
 	if err != nil {
 		return nil, err
 	}
@@ -109,8 +126,9 @@ func (c *Client) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) {
 	}
 	ttls := slices.Repeat([]int64{unanswered}, len(leaseIDs))
 	var streams errgroup.Group
-	for first := range min(len(leaseIDs), renewalStreamCount) {
-		streams.Go(func() error { return c.renewOnStream(ctx, selected, leaseIDs[first:], ttls[first:]) })
+	streamCount := min(len(leaseIDs), max(renewalStreamCount, len(leaseIDs)/leasesPerStream), maxStreamCount)
+	for first := range streamCount {
+		streams.Go(func() error { return c.renewOnStream(ctx, selected, leaseIDs[first:], ttls[first:], streamCount) })
 	}
 	if err := streams.Wait(); err != nil {
 		return ttls[:slices.Index(ttls, unanswered)], err
@@ -118,8 +136,8 @@ func (c *Client) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) {
 	return ttls, nil
 }
 
-// renewOnStream pipelines the renewals of the leases whose index is a multiple of renewalStreamCount.
-func (c *Client) renewOnStream(ctx context.Context, selected *member, leaseIDs, ttls []int64) error {
+// renewOnStream pipelines the renewals of the leases whose index is a multiple of stride.
+func (c *Client) renewOnStream(ctx context.Context, selected *member, leaseIDs, ttls []int64, stride int) error {
 	stream, err := selected.renewals.takeStream(func() (*renewalStream, error) {
 		return c.openRenewalStream(ctx, selected)
 	})
@@ -129,7 +147,7 @@ func (c *Client) renewOnStream(ctx context.Context, selected *member, leaseIDs, 
 	sent := make(chan struct{})
 	go func() {
 		defer close(sent)
-		for index := 0; index < len(leaseIDs); index += renewalStreamCount {
+		for index := 0; index < len(leaseIDs); index += stride {
 			if stream.Send(&pb.LeaseKeepAliveRequest{ID: leaseIDs[index]}) != nil {
 				return // Recv reports the cause.
 			}
@@ -137,7 +155,7 @@ func (c *Client) renewOnStream(ctx context.Context, selected *member, leaseIDs, 
 	}()
 	timer := time.NewTimer(overdueCheckDelay)
 	defer timer.Stop()
-	for index := 0; index < len(leaseIDs); index += renewalStreamCount {
+	for index := 0; index < len(leaseIDs); index += stride {
 		if ttls[index], err = stream.waitForTTL(ctx, timer, selected, leaseIDs[index]); err != nil {
 			stream.cancel(err)
 			return fmt.Errorf("renew lease %x on etcd member %s: %w", leaseIDs[index], selected.address, err)
@@ -166,18 +184,18 @@ func (s *renewalStream) waitForTTL(ctx context.Context, timer *time.Timer, selec
 			return unanswered, context.DeadlineExceeded
 		}
 		timer.Reset(callTimeout - overdueCheckDelay)
-		if handle, found := ctx.Value(overdueHandlerKey{}).(overdueHandler); found {
-			go selected.reportIfOverdue(ctx, leaseID, handle)
+		if handler, found := ctx.Value(overdueHandlerKey{}).(overdueHandler); found && handler.isSuspect(leaseID) {
+			go selected.reportIfOverdue(ctx, leaseID, handler)
 		}
 	}
 }
 
-func (m *member) reportIfOverdue(ctx context.Context, leaseID int64, handle overdueHandler) {
+func (m *member) reportIfOverdue(ctx context.Context, leaseID int64, handler overdueHandler) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	lease, err := pb.NewLeaseClient(m).LeaseTimeToLive(ctx, &pb.LeaseTimeToLiveRequest{ID: leaseID})
 	if err == nil && lease.GrantedTTL > 0 && lease.TTL <= 0 {
-		handle(leaseID)
+		handler.report(leaseID)
 	}
 }
 

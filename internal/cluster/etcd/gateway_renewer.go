@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// renewalWorkerCount bounds the concurrent batches of each of a Renewer's two queues, unless they are slow.
-	renewalWorkerCount = 8
+	// renewalWorkerCount bounds the concurrent batches of each of a Renewer's two queues, unless they are slow. Each
+	// batch costs etcd up to two transactions, whatever its size.
+	renewalWorkerCount = 1
 	// renewalBatchTimeout ends a batch whose requests have all timed out.
 	renewalBatchTimeout = time.Minute
 	// maxRequestInspectionCount bounds the concurrent inspections of one request, so that requests take turns.
@@ -132,12 +133,20 @@ func (r *Renewer) renewBatch(ctx context.Context, renew func(context.Context, []
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	start := time.Now()
-	ttls, err := renew(withOverdueHandler(ctx, func(leaseID int64) {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		delete(r.hints, leaseID)
-		cancel(errOverdueLease)
-	}), leaseIDs)
+	// clientv3 repeats an unanswered renewal twice a second, which must not add to a slow etcd's work.
+	distinctIDs, indexByID := make([]int64, 0, len(leaseIDs)), make(map[int64]int, len(leaseIDs))
+	for _, leaseID := range leaseIDs {
+		if _, found := indexByID[leaseID]; !found {
+			distinctIDs, indexByID[leaseID] = append(distinctIDs, leaseID), len(distinctIDs)
+		}
+	}
+	distinctTTLs, err := renew(withOverdueHandler(ctx, overdueHandler{isSuspect: r.mayExpireSoon,
+		report: func(leaseID int64) {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			delete(r.hints, leaseID)
+			cancel(errOverdueLease)
+		}}), distinctIDs)
 	if err != nil {
 		if errors.Is(context.Cause(ctx), errOverdueLease) {
 			return nil, errOverdueLease
@@ -146,10 +155,20 @@ func (r *Renewer) renewBatch(ctx context.Context, renew func(context.Context, []
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for index, ttl := range ttls {
-		r.recordHint(leaseIDs[index], ttl != 0, ttl, start)
+	for index, ttl := range distinctTTLs {
+		r.recordHint(distinctIDs[index], ttl != 0, ttl, start)
+	}
+	ttls := make([]int64, len(leaseIDs))
+	for index, leaseID := range leaseIDs {
+		ttls[index] = distinctTTLs[indexByID[leaseID]]
 	}
 	return ttls, nil
+}
+
+// mayExpireSoon is false if the hint gives the lease over a second, so that an inspection would report nothing.
+func (r *Renewer) mayExpireSoon(leaseID int64) bool {
+	hint, _ := r.getHint(leaseID)
+	return time.Until(hint.validUntil) <= time.Second
 }
 
 // recordHint takes the answer to a call that began at start. It needs r.mutex.

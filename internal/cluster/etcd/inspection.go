@@ -10,12 +10,10 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/internal/replication"
-	"github.com/zorvanne/cutover/kv"
 )
 
 // checkAttemptCount bounds the attempts of a check, which a compaction, an election or a busy member may interrupt.
@@ -302,19 +300,7 @@ func haveEqualKeys(ctx context.Context, leader, follower *member, revision int64
 	if header, err := leader.readHeaderWithTimeout(ctx); err != nil || header.Revision < revision {
 		return false, err
 	}
-	var results [2]*replication.ScanResult
-	group, ctx := errgroup.WithContext(ctx)
-	for index, scanned := range []*member{leader, follower} {
-		group.Go(func() (err error) {
-			request := &replication.ScanRequest{Revision: kv.Revision(revision)}
-			results[index], err = scanKeys(ctx, pb.NewKVClient(scanned), request)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return false, err
-	}
-	return slices.Equal(results[0].BucketHashes, results[1].BucketHashes), nil
+	return compareKeys(ctx, pb.NewKVClient(leader), pb.NewKVClient(follower), revision)
 }
 
 func (m *member) readHeaderWithTimeout(ctx context.Context) (*pb.ResponseHeader, error) {

@@ -88,7 +88,7 @@ func (t *ProposalTransport) proposeRequests(
 }
 
 func (t *ProposalTransport) sendToLeader(ctx context.Context, term uint64, message *raftpb.Message) error {
-	return t.members.callMember(ctx, func(ctx context.Context, selected *member) error {
+	return t.members.callSelected(ctx, t.members.selectLeader, func(ctx context.Context, selected *member) error {
 		t.members.mutex.Lock()
 		header := selected.leaderHeader
 		t.members.mutex.Unlock()

@@ -74,3 +74,26 @@ func TestScanReadsEachKeyOnceAndCountsFew(t *testing.T) {
 		}
 	}
 }
+
+func TestComparisonCountsOnlyOnePageAtATimeOnTheLeader(t *testing.T) {
+	var keys []string
+	for index := range 4 * maxScanKeyCount {
+		keys = append(keys, fmt.Sprintf("bulk/%07d", index))
+	}
+	for name, test := range map[string]struct {
+		leaderKeys      []string
+		expectsEquality bool
+	}{
+		"equal": {keys, true}, "missing key": {slices.Delete(slices.Clone(keys), 999, 1000), false},
+		"first key": {slices.Concat([]string{"\x00"}, keys), false},
+		"last key":  {slices.Concat(keys, []string{"\xff\xff"}), false},
+	} {
+		leader := &countingStore{keys: test.leaderKeys}
+		isEqual, err := compareKeys(t.Context(), leader, &countingStore{keys: keys}, 1)
+		testsupport.RequireNoError(t, err)
+		if isEqual != test.expectsEquality || leader.visitedCount > len(leader.keys) {
+			t.Errorf("%s: the comparison returned %t, and the leader counted %d keys; expected %t and at most %d", name,
+				isEqual, leader.visitedCount, test.expectsEquality, len(leader.keys))
+		}
+	}
+}
