@@ -15,6 +15,7 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 - [orchestrator-succession](orchestrator-succession.md): a leader hands over to a replica that reaches more clusters.
 - [status](status.md): the status is derived from the steps' own gates.
 - [operator-input](operator-input.md): a site keeps its running plan until that is replaced explicitly.
+- [provisional-plans](provisional-plans.md): a step's plan counts only once the step has an effect.
 - [steering](steering.md): hooks, and a gate on lost clients.
 - [fleet](fleet.md): sites migrate in waves.
 - [dropped-source](dropped-source.md): a plan may omit a retired source.
@@ -87,6 +88,7 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 - [watch-fan-out](watch-fan-out.md): fan-out and catch-up delay no commit.
 - [recorded-replies](recorded-replies.md): replies are evicted within byte budgets.
 - [database-limit](database-limit.md): the limit follows the memory, and compaction is automatic.
+- [unfreed-space](unfreed-space.md): puts also stop when memory or disk that is not yet freed runs out.
 - [codec](codec.md): one reflective codec serves both versions.
 - [feature-versions](feature-versions.md), [outdated-data](outdated-data.md): new rules wait for every node, and none
   serves below version 3.
@@ -126,6 +128,8 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
   a delay adds fewer messages.
 - [failover-at-peak](failover-at-peak.md): the handshakes after a leader or a gateway stops.
 - [memory-budgets](memory-budgets.md): requests, replies and events reserve memory.
+- [apply-backlog](apply-backlog.md): a write is charged for its apply time until it is applied.
+- [shared-connections](shared-connections.md): one connection may be many clients, and one address many servers.
 - [listener-limits](listener-limits.md): every listener bounds its idle connections.
 - [idle-connections](idle-connections.md), [run-to-completion](run-to-completion.md), [system-calls](system-calls.md):
   fewer goroutines, threads and wake-ups for each message.
@@ -147,6 +151,7 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 - [stock-groups](stock-groups.md): certificates and networks assign groups.
 - [own-http2-server](own-http2-server.md): our HTTP/2 server parks calls before they have a goroutine.
 - [stock-overload](stock-overload.md): the errors of an overload. Its stream limit is *superseded* by own-http2-server.
+- [stock-congestion](stock-congestion.md): connections whose calls time out share a window, and are read in batches.
 - [stock-refusal](stock-refusal.md): an outage refuses calls early.
 - [shared-watches](shared-watches.md): stock clients' watches share a gateway's feeds.
 - [lock-service](lock-service.md), [stock-gzip](stock-gzip.md): the Lock and Election services, and compressed requests.
@@ -174,6 +179,8 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 - [etcd-standby-revocations](etcd-standby-revocations.md): no cluster takes over with a revocation of a live lease.
 - [etcd-backlog](etcd-backlog.md): a long backlog is read from a snapshot.
 - [etcd-renewals](etcd-renewals.md): renewals wait behind no other work.
+- [etcd-full-clusters](etcd-full-clusters.md): steps have room on a full cluster.
+- [etcd-held-calls](etcd-held-calls.md): a call that waits holds no slot of its gateway.
 - [evidence-of-loss](evidence-of-loss.md): only a party on the data path can report a loss.
 
 ## Security
