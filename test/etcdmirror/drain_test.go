@@ -15,7 +15,7 @@ func (r scriptedRun) revokeInDrain(step core.Step, inject func()) {
 	leaseID := r.grantLease(r.gateways[0].Gateway, longTTL)
 	r.putKey("lock", "holder", leaseID)
 	r.startTask(func() { r.runStep(step, stepTimeout) })
-	for r.clusters[primary].getState(primary).Epoch.Mode != protocol.ModeDraining && r.ctx.Err() == nil {
+	for r.clusters[primary].getState(primary).Epoch.Mode != protocol.ModeDraining && r.now < time.Minute {
 		r.sleep(time.Millisecond)
 	}
 	inject()
@@ -59,7 +59,7 @@ func TestMirrorReplaysNothingAfterASeal(t *testing.T) {
 		r.runSteps(seedStep)
 		source, target := &r.clusters[protocol.Source], &r.clusters[protocol.Target]
 		r.startTask(func() { r.runStep(promoteStep, stepTimeout) })
-		for source.getState(protocol.Source).Epoch.Primary != protocol.Target && r.ctx.Err() == nil {
+		for source.getState(protocol.Source).Epoch.Primary != protocol.Target && r.now < time.Minute {
 			if target.getState(protocol.Target).Epoch.Mode == protocol.ModeDraining {
 				source.watchesHeldUntil = r.now + tickInterval
 			}
