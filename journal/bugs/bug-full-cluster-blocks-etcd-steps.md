@@ -11,3 +11,6 @@ clusters had reached their quotas. A full etcd target also refused a rollback th
 
 **Tests.** `etcdmirror` TestFullClusterTakesEveryRecovery, TestFullTargetHandsOverToTheSource and
 TestFullEtcdTakesAStepAndNoOtherPut; `store` TestFullDatabaseAcceptsOnlyTheStepsOfAMigrationFromEtcd.
+
+**Script.** In later runs the target always filled first, and the source stayed just below its quota, which failed the setup
+of `full-clusters-block-reads`. Its copy now raises the source's alarm after the burst. It still shows the bug without the fix.
