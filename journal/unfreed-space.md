@@ -47,3 +47,20 @@ Only the chosen design was built. The others failed on paper, or were corrected 
 Three nodes ran as processes, each in a cgroup of 1,536 MiB and on its own ext4 file system of 1,536 MiB, a loop device in memory. The default limit was then 369 MiB. `strace` delayed every fifth `fdatasync` by 10 ms.
 Eight writers overwrote 800 keys of 256 KiB without a pause, and waited 10 ms after a refusal. Half of them kept the value, which fills the store without log. The client compacted each second, and renewed a lease twice a second.
 One follower served a backup at 500 kB/s, which was started again whenever it ended. Resident memory and used disk were sampled every 100 ms. All processes shared 3 cores, at times with tests, so the rates are not those of a machine.
+
+| Run | Highest memory of a node in each 5 minutes, MiB | Highest disk use | Accepted, MiB/s | Refused puts | Longest put; renewal, ms |
+|---|---|---|---|---|---|
+| v1, 20 minutes | 1,345; 1,346; 1,347; 1,351 | 1,313; 1,286; 1,340; 1,309 | 23 to 35 | 239,657 | 1,107; 994 |
+| v2, 10 minutes | 1,344; 1,347 | 1,057; 1,084 | 43 to 73 | under 1 a second | 261; 153 |
+| v2, 5 minutes, with seven writers that keep the value | 1,299 | 1,162 | 47 to 69 | 9,673 | 348; 349 |
+
+Memory is level at the runtime's limit of 1,344 MiB. In the first and the last run every key ended with its last acknowledged value, no renewal failed, and every refusal named the lack of memory or disk.
+On v1, 24 refusals followed a retry, so the library reported an unknown outcome. Its leader handed over 22 times. No backup finished: they were ended 460 and 118 times.
+
+**The second run was meant to last 20 minutes.** I started another test in the cgroup around all three nodes, and the kernel killed a node of 1,218 MiB for that outer limit. So its keys were not checked. The CPU limited its writes.
+
+## Costs
+
+- The budget adds 22 ns and no allocation to a write, in a microbenchmark of the three added calls.
+- `zorvanne-short.yaml` at scale 0.08 saturated 3 cores: the longest write was 5.7 s before and 5.2 s after, and the latest lease expiry 9.7 and 25.7 s, in one run each. No write failed, and no node refused a put or ended a scan.
+  The full scale was not run for this change. `TestPlannedLoadMeetsNoPressure` checks its sizes for a node of 16 GiB with 5 GiB of free disk.

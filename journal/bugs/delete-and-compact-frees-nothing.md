@@ -7,6 +7,6 @@
 **Fix.** Once all earlier history is freed, and what remains would cover the missing room, one put succeeds. The leader compacts past it after `--min-history`, or a client can at once.
 Trimming the compaction revision itself was rejected: a watch may start there, and each seed does.
 
-**Cost.** Without a second compaction by the client, that recovery takes about 30 s.
+**Cost.** Without a second compaction by the client, that recovery takes about 30 s: 35 s in the reproduction for memory, changed to require ten puts in a row.
 
 **Tests.** `TestDeleteAndCompactionAtItsRevisionEndALackOfRoom`, `TestPutWithoutRoomIsAdmittedOnlyToFreeWhatIsMissing`.
