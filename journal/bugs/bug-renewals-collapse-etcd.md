@@ -11,6 +11,7 @@
 - With TLS, etcd serves gRPC through `net/http`, whose scheduler searches all streams of a connection for each frame. That took 10 to 18% of a member's time, and idle streams count too.
 - Each stream that waited 200 ms asked for its lease's remaining time: 190,000 such calls reached one leader, beside 107,000 transactions.
 - Eight workers made batches small, and a batch takes up to two transactions.
+- A large batch read its anchors 100 at a time, in sequence and twice. The first fix made batches larger, and so this worse: at 1,700 writes/s, clients lost leases while no write waited 3 s.
 
 Once leases expire, etcd 3.5 commits its database for each revocation, so it does not recover.
 
@@ -18,7 +19,7 @@ Once leases expire, etcd 3.5 commits its database for each revocation, so it doe
 
 - Renewals, inspections of leases and proposals stay with a leader that is only slow. They leave it when it fails or is deposed.
 - One worker sends batches. A spare one starts only while fewer than 2,048 renewals are in progress, and a batch renews each lease once.
-- A large batch has a stream for each four leases, up to 1,024. With 64, a gateway could not catch up. Streams that were idle for 1 s are closed.
+- A batch renews up to 32 chunks of 100 leases at once, each on 32 streams. A bridge has a stream for each four leases. Streams that were idle for 1 s are closed.
 - A lease is not inspected while its last answer gives it over a second.
 
 etcd's own `too many requests` appeared in these runs. It has the code `Unknown`, so a gateway reported an unknown outcome. It is now a refusal without effect.

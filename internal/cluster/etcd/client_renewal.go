@@ -15,7 +15,7 @@ const (
 	// A Renew has a stream for each lease up to renewalStreamCount, and then one for each leasesPerStream. etcd renews
 	// the leases of a stream one at a time. Before 3.7, each waits until the member has applied its committed entries,
 	// which takes tens of milliseconds under load.
-	renewalStreamCount = 64
+	renewalStreamCount = 32
 	leasesPerStream    = 4
 	// maxStreamCount bounds the streams of one Renew, and those that a member keeps for later ones. With TLS, etcd
 	// searches all streams of a connection for each frame that it sends.

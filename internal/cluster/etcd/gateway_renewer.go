@@ -14,11 +14,12 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 )
 
 const (
 	// renewalWorkerCount bounds the concurrent batches of each of a Renewer's two queues, unless they are slow. Each
-	// batch costs etcd up to two transactions, whatever its size.
+	// batch costs etcd up to two transactions for each 100 leases or fewer.
 	renewalWorkerCount = 1
 	// renewalBatchTimeout ends a batch whose requests have all timed out.
 	renewalBatchTimeout = time.Minute
@@ -140,13 +141,13 @@ func (r *Renewer) renewBatch(ctx context.Context, renew func(context.Context, []
 			distinctIDs, indexByID[leaseID] = append(distinctIDs, leaseID), len(distinctIDs)
 		}
 	}
-	distinctTTLs, err := renew(withOverdueHandler(ctx, overdueHandler{isSuspect: r.mayExpireSoon,
+	distinctTTLs, err := renewInChunks(withOverdueHandler(ctx, overdueHandler{isSuspect: r.mayExpireSoon,
 		report: func(leaseID int64) {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			delete(r.hints, leaseID)
 			cancel(errOverdueLease)
-		}}), distinctIDs)
+		}}), renew, distinctIDs)
 	if err != nil {
 		if errors.Is(context.Cause(ctx), errOverdueLease) {
 			return nil, errOverdueLease
@@ -163,6 +164,22 @@ func (r *Renewer) renewBatch(ctx context.Context, renew func(context.Context, []
 		ttls[index] = distinctTTLs[indexByID[leaseID]]
 	}
 	return ttls, nil
+}
+
+// renewInChunks renews concurrently, because one Gateway.Renew would read the anchors of each chunk in turn, twice.
+func renewInChunks(ctx context.Context, renew func(context.Context, []int64) ([]int64, error), leaseIDs []int64,
+) ([]int64, error) {
+	ttls := make([]int64, len(leaseIDs))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxStreamCount / renewalStreamCount)
+	for first := 0; first < len(leaseIDs); first += protocol.MaxAnchorCount {
+		group.Go(func() error {
+			chunkTTLs, err := renew(ctx, leaseIDs[first:min(first+protocol.MaxAnchorCount, len(leaseIDs))])
+			copy(ttls[first:], chunkTTLs)
+			return err
+		})
+	}
+	return ttls, group.Wait()
 }
 
 // mayExpireSoon is false if the hint gives the lease over a second, so that an inspection would report nothing.

@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -55,6 +56,22 @@ func TestRepeatedRenewalsAddNoWorkForASlowCluster(t *testing.T) {
 		if renewalCount := len(slices.Concat(batches...)); renewalCount > 6*idCount {
 			t.Errorf("etcd got %d renewals of %d leases, expected at most half of the %d requested", renewalCount,
 				idCount, 12*idCount)
+		}
+	})
+}
+
+func TestLargeBatchReadsItsAnchorsConcurrently(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		renewer := newRenewer(t.Context(), func(_ context.Context, leaseIDs []int64) ([]int64, error) {
+			for range slices.Chunk(leaseIDs, protocol.MaxAnchorCount) {
+				time.Sleep(time.Second)
+			}
+			return leaseIDs, nil
+		}, nil)
+		start, leaseIDs := time.Now(), listLiveIDs(2950)
+		if ttls, err := renewer.Renew(t.Context(), leaseIDs); err != nil || !slices.Equal(ttls, leaseIDs) ||
+			time.Since(start) != time.Second {
+			t.Errorf("the renewal returned %v after %v, expected each id after one read of 1s", err, time.Since(start))
 		}
 	})
 }
