@@ -49,10 +49,10 @@ func TestKnownIssueGoReverseProxyHidesTheEndOfAStream(t *testing.T) {
 	defer response.Body.Close()
 	defer bodyWriter.Close()
 	ended := make(chan struct{})
-	go func() {
+	go func(responseBody io.Reader) {
 		defer close(ended)
-		_, _ = io.Copy(io.Discard, response.Body)
-	}()
+		_, _ = io.Copy(io.Discard, responseBody)
+	}(response.Body)
 	isHidden := false
 	select {
 	case <-ended:
