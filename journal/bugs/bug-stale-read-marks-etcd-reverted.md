@@ -10,4 +10,4 @@
 
 **Cost.** A few log entries for each suspicion, and one for each of the orchestrator's polls until a gateway or bridge has marked the cluster.
 
-**Test.** `TestStaleReadsProveNoRevert` in `test/etcdmirror`, and a mutation.
+**Test.** `TestStaleReadsProveNoRevert` in `test/etcdmirror`, and a mutation. `TestLoggedReadGivesTheSameStateOnEtcdAndV2` (`external`) sends such a read to real clusters.
