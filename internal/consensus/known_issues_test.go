@@ -1,7 +1,9 @@
 package consensus
 
 import (
+	"errors"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/zorvanne/cutover/test/testsupport"
@@ -19,4 +21,16 @@ func TestKnownIssueOverloadedLeaderCausesAnElection(t *testing.T) {
 	}
 	testsupport.ExpectFailure(t, "bug-overload-adds-dials-and-elections", mustResign(overloadDelay/10),
 		"an uneven overload causes an election")
+}
+
+func TestKnownIssueSlowClockMakesThePredecessorASuccessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The clock shows a time one minute before the predecessor's start.
+		table, predecessor := newTestIncarnations(1, 2, time.Now()), time.Now().Add(time.Minute)
+		time.Sleep(2 * time.Minute) // No peer answers.
+		table.admit(2, []incarnation{incarnation(predecessor.UnixNano()), 1})
+		_, err := table.raiseIfSuperseded()
+		testsupport.ExpectFailure(t, "bug-clock-correction-stops-node", errors.Is(err, errSuperseded),
+			"the only process under its name stops: %v", err)
+	})
 }
