@@ -31,6 +31,7 @@ The tester's script held in 7 of 10 runs, against none of 2. The other three wer
 - A source whose disks hang during an overload is detached after 3 s, not 1.3 s.
 - A source that has clients and has lost its CPU is no longer detached while it still applies changes. Writes then wait as in an overload.
 - A load that approaches the source's capacity over minutes shows no rise, and can still detach it.
+- With a whole site on two busy cores at about ten times its capacity, 96 and 176 leases of etcd clients on the source were lost in two of three runs. Their renewals wait for the source in sync mode. The earlier build had detached it, and lost none in one run.
 - An orchestrator leader that is elected during the backlog knows no earlier rate.
 
 **Tests.** `TestLoadAloneDetachesNoSource`, `TestLateConfirmationsInAnOverloadForceNoRollback`, `TestPromoteWaitsOutAnOverload`, `TestSourceThatStopsApplyingInAnOverloadIsDetached` and `TestSlowLogWriteInASharedOverloadCausesNoHandover`.

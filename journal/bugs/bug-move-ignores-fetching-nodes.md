@@ -14,3 +14,5 @@ behind a slow link never does. The heavy load was not run again.
 **Cost.** Those steps start later after a slow seed.
 
 **Test.** `core` TestMoveAndPromoteWaitForANodeThatFetchesItsCopy and TestNodeThatNeverGetsItsCopyRefusesAPromote.
+
+**The fix caused another bug,** which a model tester found: a target node whose disk stalled before the seed completed held every move for 10 minutes. A node whose log write has lasted 3 s is no longer waited for. `TestNodeWithAStalledDiskHoldsNoMove` shows it.

@@ -1,10 +1,12 @@
 package core
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // startLaggingSource returns a site in sync mode whose source applies changes 2 s late. The clients of backlogged wait
@@ -77,4 +79,12 @@ func TestPromoteWaitsOutAnOverload(t *testing.T) {
 	s.source.refusesPromote = false
 	s.expectOutcome(id, OutcomeDone)
 	s.expectTransitions("attach promote")
+}
+
+// The mean rate has reached the source's capacity before any client waits.
+func TestKnownIssueGradualOverloadDetachesTheSource(t *testing.T) {
+	s := startLaggingSource(t, RoleTarget, 1.01)
+	s.runFor(2 * time.Second)
+	testsupport.ExpectFailure(t, "bug-burst-detaches-source", slices.Contains(s.listTransitions(), "detach"),
+		"the source was detached")
 }

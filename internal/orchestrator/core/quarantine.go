@@ -28,8 +28,9 @@ func (f *observedSite) findLoss() (replication.Loss, bool) {
 }
 
 func (f *observedSite) findLossAgainst(primary *replication.Status) (replication.Loss, bool) {
+	// A standby that does not answer has the zero status, whose empty history matches no branch.
 	if primary.Control.Configuration != f.configuration || !f.holdsCopy(f.primary, primary) ||
-		f.isForeign(f.standby, f.standby.latest) {
+		f.isForeign(f.standby, f.standby.latest) || f.standby.latest.Position.Sequence == 0 {
 		return replication.Loss{}, false
 	}
 	// The primary's status may be the older one, so its current branch counts as unbounded.

@@ -21,7 +21,8 @@ func (t *tick) waitForStandbyNodes(task Task) bool {
 	if len(names) == 0 {
 		return false
 	}
-	t.reportActivity("%s: waiting until %s of cluster %s can serve", task, formatList(names), t.target.Name)
+	t.reportActivity("%s: waiting until %s of cluster %s can serve, or is stopped", task, formatList(names),
+		t.target.Name)
 	if t.measureDuration(t.getTaskTimer(timerStandbyNodes)) >= standbyNodeTimeout {
 		t.blockTask(refusePermanently("check their logs, or stop those nodes",
 			"%s of cluster %s still cannot serve after %s", formatList(names), t.target.Name, standbyNodeTimeout))
@@ -33,7 +34,7 @@ func (t *tick) waitForStandbyNodes(task Task) bool {
 // had when the last of them got it. A node that lags only because of its network soon has those.
 func (t *tick) listFetchingNodes() (names []string) {
 	for _, status := range t.target.recent {
-		if status.Serving || status.Leader == "" || status.IsDiskFull {
+		if status.Serving || status.Leader == "" || status.IsDiskFull || status.LogWriteAge >= extendedStallTimeout {
 			continue
 		}
 		lacksSeed := status.Control.Phase != replication.PhaseReady ||

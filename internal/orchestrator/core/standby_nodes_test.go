@@ -54,3 +54,21 @@ func TestNodeThatNeverGetsItsCopyRefusesAPromote(t *testing.T) {
 	s.runFor(standbyNodeTimeout)
 	s.expectOutcome(id, OutcomeRefused, "node n4 of cluster new still cannot serve")
 }
+
+func TestNodeWithAStalledDiskHoldsNoMove(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed")
+	s.target.modifyStatus = func(status *replication.Status) {
+		if status.Node == "n4" {
+			status.Serving, status.Position, status.LogWriteAge = false, replication.Position{}, time.Minute
+			status.Control.Phase = replication.PhaseSeeding
+		}
+	}
+	s.runFor(time.Second)
+	id := s.submitStep("move billing")
+	s.runFor(10 * time.Second)
+	if home := s.getRoute("billing").Home; home != "new" {
+		t.Fatalf("the group is on cluster %s after 10s, expected new", home)
+	}
+	s.expectOutcome(id, OutcomeDone)
+}
