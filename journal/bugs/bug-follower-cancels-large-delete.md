@@ -9,6 +9,7 @@ watches and the reply, so it finishes last. The [earlier fix](bug-large-delete-f
 **Fix.** The leader keeps its calls while it answers health checks, and the follower's read has passed through it in the
 same term. New calls still go to the follower.
 
-**Cost.** A leader whose apply hangs, while its log and heartbeats work, holds the calls in progress for 30 s.
+**Cost.** A leader whose apply hangs, while its log and heartbeats work, holds the writes in progress for 30 s.
+It [held reads and watches too](bug-stalled-leader-keeps-watches.md) at first.
 
 **Test.** `etcd` TestLeaderKeepsItsCallsWhileItAppliesAfterItsFollower.

@@ -135,6 +135,9 @@ func (c *Client) sendTxn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRe
 	if c.v2Nodes != nil {
 		return c.sendV2Txn(ctx, request)
 	}
+	if protocol.IsReadOnly(request) {
+		ctx = markRepeatableRead(ctx)
+	}
 	var response pb.TxnResponse
 	var options []grpc.CallOption
 	if limitBytes := getReplyLimit(ctx); limitBytes != 0 {

@@ -27,7 +27,7 @@ const (
 	stallTimeout = 300 * time.Millisecond
 	// After idleTimeout its calls are cancelled too, if another member answers.
 	idleTimeout = time.Second
-	// maxApplyDuration replaces it for a leader that runs, and through which the other member has read.
+	// maxApplyDuration replaces it for the writes of a leader that runs, and through which the other member has read.
 	maxApplyDuration = 30 * time.Second
 	// abandonDelay lets the answers that are already on their way arrive, before a member's calls are cancelled.
 	abandonDelay = 200 * time.Millisecond
@@ -63,6 +63,24 @@ type member struct {
 	// callContext is that of the calls since the last abandonCalls.
 	callContext context.Context
 	cancelCalls context.CancelFunc
+	// readContext is a child of callContext, for the repeatable reads since the last abandonReads.
+	readContext context.Context
+	cancelReads context.CancelFunc
+}
+
+type repeatableReadKey struct{}
+
+// markRepeatableRead returns the context of a read or watch that the caller can repeat on another member.
+func markRepeatableRead(ctx context.Context) context.Context {
+	return context.WithValue(ctx, repeatableReadKey{}, true)
+}
+
+// getCallContext returns the context whose end cancels a call that has ctx.
+func (m *member) getCallContext(ctx context.Context) context.Context {
+	if ctx.Value(repeatableReadKey{}) != nil {
+		return m.readContext
+	}
+	return m.callContext
 }
 
 // readHeader is a linearizable read.
@@ -121,7 +139,17 @@ func (m *member) recordAnswer() {
 
 func (m *member) abandonCalls(delay time.Duration) {
 	time.AfterFunc(delay, m.cancelCalls)
+	m.resetContexts()
+}
+
+func (m *member) resetContexts() {
 	m.callContext, m.cancelCalls = context.WithCancel(context.Background())
+	m.readContext, m.cancelReads = context.WithCancel(m.callContext)
+}
+
+func (m *member) abandonReads() {
+	time.AfterFunc(abandonDelay, m.cancelReads)
+	m.readContext, m.cancelReads = context.WithCancel(m.callContext)
 }
 
 // markFailed keeps calls from the member until a probe succeeds.
@@ -166,7 +194,7 @@ func newMemberSet(addresses []string, dial func(address string) (*grpc.ClientCon
 			return nil, err
 		}
 		added := &member{memberConnections: connections, address: address}
-		added.callContext, added.cancelCalls = context.WithCancel(context.Background())
+		added.resetContexts()
 		s.members = append(s.members, added)
 	}
 	for _, probed := range s.members {
@@ -263,7 +291,11 @@ func (s *memberSet) recordProbe(probed *member, start time.Time, header *pb.Resp
 	probed.leaderHeader = header
 	probed.isHealthy, probed.status, s.contactTime = true, status, time.Now()
 	for _, other := range s.members {
-		if other.isUnresponsive(start, idleTimeout-probeInterval) && !other.isApplying(start, status) {
+		switch {
+		case !other.isUnresponsive(start, idleTimeout-probeInterval):
+		case other.isApplying(start, status):
+			other.abandonReads() // A defragmentation is indistinguishable from a long apply.
+		default:
 			other.markFailed()
 		}
 	}
@@ -386,7 +418,7 @@ func (s *memberSet) beginCall(ctx context.Context, selectCallee func() *member,
 		if selected != nil {
 			selected.recordCall(time.Now())
 			callContext, cancel := context.WithCancelCause(ctx)
-			stop := context.AfterFunc(selected.callContext, func() { cancel(errAbandoned) })
+			stop := context.AfterFunc(selected.getCallContext(ctx), func() { cancel(errAbandoned) })
 			s.mutex.Unlock()
 			return callContext, selected, func() { stop(); cancel(nil) }, nil
 		}

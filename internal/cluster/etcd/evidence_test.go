@@ -190,8 +190,9 @@ func TestLeaderKeepsItsCallsWhileItAppliesAfterItsFollower(t *testing.T) {
 		"applying": {1, 5 * time.Second, 0, true}, "deposed": {3, 5 * time.Second, 0, false},
 		"unreachable": {1, 5 * time.Second, time.Second, false}, "hung": {1, maxApplyDuration, 0, false},
 	} {
-		leader, follower := &member{isHealthy: true, cancelCalls: func() {}, idleSince: now.Add(-test.idleAge),
+		leader, follower := &member{isHealthy: true, idleSince: now.Add(-test.idleAge),
 			runningTime: now.Add(-test.healthAge), status: &pb.StatusResponse{Header: newScriptedHeader()}}, &member{}
+		leader.resetContexts()
 		members := &memberSet{members: []*member{leader, follower}, probed: make(chan struct{})}
 		header := &pb.ResponseHeader{MemberId: 2}
 		members.recordProbe(follower, now, header, &pb.StatusResponse{Header: header, Leader: test.leaderID}, nil)

@@ -107,7 +107,7 @@ func (r *historyReader) run(ctx context.Context) {
 
 // readRound reads a backlog, or else follows the cluster until the reader has fallen behind again.
 func (r *historyReader) readRound(ctx context.Context) error {
-	callContext, selected, endCall, err := r.client.beginCall(ctx, r.client.selectMember)
+	callContext, selected, endCall, err := r.client.beginCall(markRepeatableRead(ctx), r.client.selectMember)
 	if err != nil {
 		return err
 	}
