@@ -56,7 +56,7 @@ func (o *planOptions) reportPreflight(command *cobra.Command, step core.Step) er
 	orchestratorCheck := checkOrchestrator(ctx, migration, dial)
 	var reports []core.PreflightReport
 	for index, site := range sites {
-		inspectionContext, cancel := context.WithTimeout(ctx, core.ScanTimeout)
+		inspectionContext, cancel := context.WithTimeout(ctx, core.InspectionTimeout)
 		findings, err := observers[index].Inspect(inspectionContext)
 		cancel()
 		report := core.RunPreflight(site, migration.Settings, observers[index].GetObservation(), step)

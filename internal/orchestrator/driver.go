@@ -95,9 +95,12 @@ func (d *siteDriver) run(ctx context.Context) {
 
 func (d *siteDriver) startCommand(ctx context.Context, command core.Command, version uint64) {
 	timeout := executeTimeout
-	if command.Hook != nil {
+	switch {
+	case command.Hook != nil:
 		timeout = core.HookTimeout
-	} else if command.Execute == nil {
+	case command.Inspect:
+		timeout = core.InspectionTimeout
+	case command.Execute == nil:
 		timeout = core.ScanTimeout
 	}
 	callContext, cancel := context.WithTimeout(ctx, timeout)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -41,17 +42,22 @@ type inspectedMember struct {
 	limits memberLimits
 }
 
-// Inspect returns the findings about both clusters. It hashes one member at a time, which can take a minute.
+// Inspect returns the findings about both clusters. It hashes one member of each at a time, which can take minutes.
 func (a *Adapter) Inspect(ctx context.Context) ([]replication.Finding, error) {
 	if err := a.waitForStart(ctx); err != nil {
 		return nil, err
 	}
-	i := inspection{Connections: a.connections}
+	i, target := inspection{Connections: a.connections}, inspection{Connections: a.connections}
+	var task sync.WaitGroup
+	hasV2Target := i.Clients[protocol.Target].v2Nodes != nil
+	if !hasV2Target {
+		task.Go(func() { target.inspectCluster(ctx, protocol.Target) })
+	}
 	i.inspectCluster(ctx, protocol.Source)
-	if i.Clients[protocol.Target].v2Nodes != nil {
+	task.Wait()
+	i.findings, i.members[protocol.Target] = append(i.findings, target.findings...), target.members[protocol.Target]
+	if hasV2Target {
 		i.inspectV2Target(ctx)
-	} else {
-		i.inspectCluster(ctx, protocol.Target)
 	}
 	i.compareClusters(ctx)
 	return i.findings, ctx.Err()

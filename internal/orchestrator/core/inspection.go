@@ -7,6 +7,10 @@ import (
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
+// InspectionTimeout bounds one Command.Inspect, which reads all keys of each member of a cluster in turn. That takes
+// about 90 s for 2,000,000 keys under load.
+const InspectionTimeout = 20 * time.Minute
+
 // inspection is one Command.Inspect, for a site without plan.Capabilities.ReportsSettings.
 type inspection struct {
 	id     CommandID
@@ -28,11 +32,11 @@ func (t *tick) inspectClusters(pending *inspection) (checks []Check, failed *ref
 	case pending.id == 0:
 		pending.id, pending.sent = t.sendCommand(Command{Inspect: true}), t.now
 		return nil, nil, false
-	case pending.result == nil && t.now.Sub(pending.sent) <= ScanTimeout:
+	case pending.result == nil && t.now.Sub(pending.sent) <= InspectionTimeout:
 		return nil, nil, false
 	case pending.result == nil:
-		return nil,
-			refusePermanently("cutover preflight", "the clusters' inspection did not finish in %s", ScanTimeout), true
+		return nil, refusePermanently("cutover preflight", "the clusters' inspection did not finish in %s",
+			InspectionTimeout), true
 	case pending.result.Err != nil:
 		return nil,
 			refusePermanently("cutover preflight", "the clusters could not be inspected: %v", pending.result.Err), true
