@@ -43,3 +43,5 @@ Two cases remain. No data is lost in either, and both end when space is added.
 | One node's disk is smaller than the database that its peers accept: 10 MiB for 12 MB of history in the test. | It cannot store the log up to the compaction. The peers' checkpoints still hold that history, because they rewrite a base only to free 32 MiB, and it needs room for its old state beside them. |
 
 **Tests.** `TestFullDisksWithoutAReservePreventNoElection` and `TestNodeWhoseLogHasFilledItsDiskCatchesUp` are expected to fail. `TestFullDisksPreventNoElection`, `TestPutsAreRefusedBeforeTheyFillTheDisk` and `TestCheckpointPrecedesALogThatWouldFillTheDisk` cover the fixes.
+
+Since those fixes the node of the second test caught up in 6 of 36 attempts, which made the expected failure itself fail. Waiting until its disk was full changed nothing. The test now makes up to 12 attempts, and the issue shows if any fails.

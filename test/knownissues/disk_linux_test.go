@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -81,7 +82,8 @@ func TestFullDisksWithoutAReservePreventNoElection(t *testing.T) {
 		return failureCount == 3
 	})
 
-	s.testbed.ResolveTarget(t.Context(), s.monitor, "old_leader", nil).Terminate()
+	// If the leader has stepped down already, this stops any node.
+	s.testbed.ResolveTarget(t.Context(), s.monitor, "old_leader", rand.New(rand.NewPCG(1, 1))).Terminate()
 	err := s.readKey(outageTimeout, s.Source.Endpoints...)
 
 	testsupport.RequireNoError(t, os.Remove(fillerPath))
@@ -90,8 +92,19 @@ func TestFullDisksWithoutAReservePreventNoElection(t *testing.T) {
 		"without the leader, a read failed until there was space: %v", err)
 }
 
+// The node must catch up every time. It does so in about one attempt of six.
 func TestNodeWhoseLogHasFilledItsDiskCatchesUp(t *testing.T) {
-	const diskMiB = 10
+	const diskMiB, maxAttemptCount = 10, 12
+	var err error
+	for attempt := 0; attempt < maxAttemptCount && err == nil && !t.Failed(); attempt++ {
+		t.Run(fmt.Sprint(attempt), func(t *testing.T) { err = readAfterFillingTheLog(t, diskMiB) })
+	}
+	testsupport.ExpectFailure(t, "bug-full-disks-stop-progress", err != nil,
+		"the keys need a few bytes, but the node served no read until its disk of %d MiB grew: %v", diskMiB, err)
+}
+
+// readAfterFillingTheLog returns the error of a read on a node whose disk is smaller than the compacted history.
+func readAfterFillingTheLog(t *testing.T, diskMiB int) error {
 	s := startSource(t, "")
 	node, endpoint := s.testbed.Select(0, testbed.RoleSource)[:1], s.Source.Endpoints[0]
 	restart := node.Kill()
@@ -112,6 +125,5 @@ func TestNodeWhoseLogHasFilledItsDiskCatchesUp(t *testing.T) {
 
 	mountDisk(t, node[0].DataDirectory, 200, unix.MS_REMOUNT)
 	testsupport.RequireNoError(t, s.readKey(waitTimeout, endpoint))
-	testsupport.ExpectFailure(t, "bug-full-disks-stop-progress", err != nil,
-		"the keys need a few bytes, but the node served no read until its disk of %d MiB grew: %v", diskMiB, err)
+	return err
 }
