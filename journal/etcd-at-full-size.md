@@ -8,3 +8,96 @@ And does the [skewed load that once collapsed](etcd-test-bed.md#what-went-wrong)
 
 One machine cannot answer that. Each of six members grows to several gigabytes while the compaction waits for the standby, and on one disk the target's restore stalls the source's log.
 So each member gets a virtual machine. Three more run the gateways, the bridges with the orchestrators, and the load.
+
+## Answer
+
+**No, not on these machines.** etcd alone did not carry that load. With longer TTLs it carried 6,400 writes/s, so the goal became 4,480.
+Through gateways that rate made writes wait 13 s during the seed. At 1,680 writes/s, a quarter of what etcd alone carried, one migration into v2 passed.
+Of two into 3.7, one finished with a write of 3.9 s, and one collapsed in a promote. One from 3.4 collapsed in its seed.
+The runs found three causes in the product, which are fixed: [renewals](bugs/bug-renewals-collapse-etcd.md), [work on the leader](bugs/bug-seed-stalls-large-etcd-leader.md) and [a timeout](bugs/bug-inspection-of-large-etcd-times-out.md).
+They and the matrix also found [faults of `bench`](bugs/bug-bench-misjudges-etcd.md).
+
+## Method
+
+`cutover bench --plan` ran `stock-etcd-large.yaml` with TLS, from 3.5.21 to 3.7.4 unless a row differs. A script was the operator, and waited 300 s after the snapshot.
+The source's members had 8 cores each, the target's 6, the three gateways together 8, the bridges and orchestrators 4 or 6, and the load 6 or 8. Five such sets of AMD EPYC virtual machines were used.
+Their traffic passes through tunnels that use the same cores.
+
+A rate below multiplies all of the scenario's operations; leases of crashed clients add about 70 writes/s. **Planned** TTLs are the scenario's: 40,000 leases of 10 s and 20,000 of 30 s, or 14,000 renewals/s.
+**Longer** TTLs are 10,000 of 10 s and 50,000 of 60 s, or 5,500 renewals/s. A run that had collapsed was stopped, so the checker has not judged it. Stolen time is that of the three source machines, as means over the run.
+
+## etcd alone
+
+A build whose clients dial the three members ran 45 s of load, without gateways. These are the generator's figures.
+
+| TTLs | Writes/s | Longest write | Stolen, % |
+|---|---|---|---|
+| planned | 8,000 | **46 s**, and leases expired | 2 to 6 |
+| planned | 4,800 | **22 s** | 2 to 10 |
+| planned | 3,600 | 1.3 s for 30 s, then **8.7 s**, and leases expired | 3 to 10 |
+| planned | 2,400 | Leases expired before the load began. | 2 to 3 |
+| longer | 3,600 | 0.94 s | 1 to 17 |
+| longer | 4,800 | 0.61 s | 2 to 13 |
+| longer | 6,400 | 0.72 s. No higher rate was tried. | 1 to 13 |
+
+## Migrations
+
+Each row has the changes of the rows above it. Those marked * had a restore delay of 30 or 60 s. None of them got that far without a collapse.
+
+| Change before the run | TTLs, writes/s | Result | Stolen, % |
+|---|---|---|---|
+| | planned, 8,000 | Collapsed within 10 s, before any step. | 0 to 9 |
+| * | planned, 3,360 | Collapsed when the inspection counted all keys on the leader. | 0 to 7 |
+| * Renewals stay with the leader. | planned, 3,360 | Collapsed before any step. That change alone was not enough. | 0 to 6 |
+| * The follower finds the pages. | planned, 1,680 | Collapsed while the leases were granted. | 6 to 12 |
+| * One worker, no duplicates, fewer inspections. | planned, 2,400 | Collapsed while the leases were granted. A large batch had only 64 streams. | 0 to 4 |
+| * | planned, 3,360 | 0.9 s until the snapshot of the leader, then collapsed. | 2 to 13 |
+| * More streams for a large batch. | longer, 2,800 | The leader was 85% busy, and fell 62 s behind in the inspection. | 1 to 6 |
+| * The snapshot comes from a follower. | longer, 3,360 | Fell 18 s behind, while 30 to 47% of the leader's time was stolen. | 3 to 27 |
+| Idle streams close. | longer, 2,520 | Recovered from 15 s, with up to 48% stolen. Collapsed after the snapshot. | 2 to 18 |
+| | longer, 1,680 | Under 0.5 s in the samples. Caught up with 600,000 revisions in 105 s. The watch of `bench` then blocked the verification. | 0 to 13 |
+| Into v2 | longer, 1,680 | Collapsed after the snapshot: renewals read their anchors in sequence. | 7 to 15 |
+| Chunks are concurrent. Into v2 | longer, 1,680 | 4.9 s, and later a collapse, each while over 40% of the leader's time was stolen. | 1 to 15 |
+| | longer, 4,480 | 0.3 s before the seed, 2.4 s in the inspection, **13 s** while the leases got anchors. Stopped there. | 3 to 11 |
+| The watch of `bench` skips. | longer, 2,800 | The seed took 933 s, with writes of **3.9 s**. **Collapsed in the promote**: 12,718 writes failed and 106,038 leases were lost, replacements included. The checker found no other broken invariant. | 3 to 5 |
+| | longer, 1,680 | The seed took 1,033 s, with **3.1 s**. The promote and the rollback completed, with **2.1 s**. **Collapsed in the second promote**. 60,754 writes failed and 74,012 leases were lost, with no other broken invariant. | 4 to 13 |
+| Into v2; the leader was first moved off the machine with the most stolen time. | longer, 1,680 | **Passed.** Longest write 456 ms, longest read 543 ms, no failed write, no lost lease. Seed 685 s, promotes 2.6 and 2.4 s, rollback 0.6 s, retire 2.9 s. | 4 to 33; 4 on the leader |
+| From 3.4.23 | longer, 1,680 | 1.8 s, and then **collapsed** while the leases got anchors. Stolen time does not explain it. | 0 to 9; 1 on the leader |
+| | longer, 1,680 | Finished, with no failed write or lost lease. Writes took under 1 s, except for **3.9 s** after the promote, when both clusters compacted 600,000 revisions. Seed 565 s, promotes 5.4 and 5.5 s, rollback 1.6 s, retire 16 s. | 1 to 12 |
+
+In the last five runs the orchestrators were restarted in turn during the seed, to get the longer timeout of the inspection. The first two of those seeds include interrupted attempts.
+
+## What stands in the way
+
+- **Gateways send everything to the leader.** At 1,750 writes/s it sent 7,300 watch responses, 3,700 renewals and 2,400 other answers a second, on 2.7 cores, with a flat profile. Direct clients spread over three members.
+  Sending writes to followers was not built: the inspection, the counts and the backlogs stall followers for seconds on purpose, which would fail those writes.
+- **An etcd standby's leader has several jobs.** Each bridge renews every lease there and lists all anchors, at 0.1 to 0.3 s a listing. In sync mode the gateways' renewals and reads come on top, and a promote renews all leases again.
+  In the second promote at 1,680 writes/s, that leader had 11 to 30% idle time, and its followers mostly over 75%. That this causes both collapses is a guess, and no fix was tried. The first to try: one bridge renews, and only when no gateway has.
+- **The verification inspects the source again,** and a mirror lag above the gate for a few seconds interrupts it, after which it starts over.
+- **A mass expiry is final.** etcd 3.5 then spends its time on revocations, and the clients' replacements expire too.
+
+## The skewed load and the kills
+
+Each cell is one run: the longest write, the longest staleness, and the stolen time. No run broke an invariant or lost a lease.
+
+| Scenario and machines | Before the fixes | After |
+|---|---|---|
+| `stock-etcd-skewed.yaml`, one machine of 8 cores | 1,083 ms, **2,012 ms**, 8%; 709, 1,907, 10%; 623, 1,305, 5% | **6 failed writes**, 4,694 ms, 14%; **3,398**, 4,532, 13%; **14 failed**, 4,702, 16% |
+| The same on four machines: source, target with bridges, gateways, load | | 662 ms, 606 ms, 2 to 32%; 137, 354, 1 to 23%; 146, 388, 0 to 9% |
+| `stock-etcd-kills.yaml`, one machine of 8 cores | 1,525 ms, 9%; 1,347, 2%; 1,379, 2%, all in fault windows | **A write failed outside a fault window**, 28% |
+
+The load needs 5.6 of those 8 cores. The two columns were not alternated, so the rise of stolen time is only the likely reason for the worse one. `stock-etcd-kills.yaml` already had its limit of 2 s again.
+
+## The fault matrix
+
+`cutover matrix --etcd --scale 0.03 --parallel 2`, from 3.5 to 3.7 on four cores of a busy machine.
+
+| Run | Result |
+|---|---|
+| Beside two other topologies; stopped | 2 passed, and `etcd-003` lost a lease while those cores were saturated. |
+| Before the fixes | 20 of 24 passed. `etcd-007` and `etcd-013` were misjudged. `etcd-load-004` and `-006` lost leases in a delete of 100,000 keys, while tests shared the cores. |
+| Those four after the first fixes, one at a time | All passed. That does not separate the fixes from the lower load. |
+| After the fixes, except the inspection's | 22 of 24 passed, beside a full CI run. `etcd-load-003` and `-004` **lost leases** after a delete of 100,000 keys had timed out. The first had passed before. Plain etcd was not run under that fault, so this stays open. |
+
+While a bridge kept its reader after every failed call, seed 342 of the simulation made no progress: the orchestrator's log had lost a detach, and the source then stopped answering for good.
+That resembles the [documented manual case](../docs/migrate-etcd.md#losing-a-cluster), and was not traced further. The bridge now does so only with a long backlog, which the simulation never has.

@@ -71,6 +71,8 @@ What remains:
 - `Gateway.Renew` still repeats a whole batch if the standby lacks one lease. The confirmation before that has waited for the mirror,
   so the second attempt succeeds, and a stopped mirror holds every batch anyway. It was left as it is.
 
+With 60,000 leases these workers and inspections [overloaded etcd](bugs/bug-renewals-collapse-etcd.md). One regular worker remains, and the spare ones have a limit.
+
 ## The bridges
 
 A bridge renews 2,000 due leases at a time, in the order of their deadlines. With a backlog it lists the anchors again after three times the

@@ -19,6 +19,7 @@ The checker requires a cause for every revision. Between etcd clusters, a grant,
   Now only a replayed revision that differs is one. A fork without a fault fails a limit.
 - The first `stock-etcd.yaml` drew writes and watches from one Zipf distribution with exponent 0.9. The hot keys then had the most watches too, which gave 8,000 events a second for 1,000 writes.
   On five busy cores that collapsed in the promote, and writes waited 135 s. The scenario now has its most skewed keys in a keyspace with few watches. The collapse itself is the product's, and that does not cure it.
+  The original load is now `stock-etcd-skewed.yaml`, with [later runs](etcd-at-full-size.md#the-skewed-load-and-the-kills).
 
 ## First results
 

@@ -4,7 +4,7 @@
 
 **Symptom.** After the catch-up, each `seed` ended with "the clusters could not be inspected: context deadline exceeded", so no promote was possible.
 
-**Cause.** The verification first inspects both clusters. That hashes two members and scans two, which took 70 to 110 s for one cluster under load. It did the clusters in turn, with the 2 minutes of a single scan.
+**Cause.** The verification first inspects both clusters. That hashes two members and scans two, which took 60 to 110 s for one cluster under load. It did the clusters in turn, with the 2 minutes of a single scan.
 
 **Fix.** The clusters are inspected concurrently, and an inspection has 20 minutes, also in `preflight`.
 

@@ -11,6 +11,6 @@ The snapshot came from the member that takes the calls, which is the leader.
 
 By reading, a third cause: one failed call to the standby closed a bridge's reader, and the next had to copy another snapshot. With a long backlog the bridge now keeps its reader for 15 s without progress.
 
-**Cost.** The two members are read in turn instead of concurrently. The inspection of 2,000,000 keys under load takes 70 to 90 s.
+**Cost.** The two members are read in turn instead of concurrently. The inspection of 2,000,000 keys under load takes 60 to 110 s.
 
 **Tests.** `TestComparisonCountsOnlyOnePageAtATimeOnTheLeader`, `TestSnapshotOfASeedComesFromAFollower` and `TestMirrorKeepsItsReaderThroughAShortStallOfTheStandby` in `internal/cluster/etcd`.
