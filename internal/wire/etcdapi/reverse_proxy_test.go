@@ -13,9 +13,19 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-// The server here is net/http's, which resets a stream as this project's does when its client has stopped reading.
+// The proxy passes on a reset that precedes its first read of the request, so one attempt may not show the issue.
 func TestKnownIssueGoReverseProxyHidesTheEndOfAStream(t *testing.T) {
 	t.Parallel()
+	isHidden := false
+	for attempt := 0; attempt < 20 && !isHidden; attempt++ {
+		isHidden = isResetHiddenByProxy(t)
+	}
+	testsupport.ExpectFailure(t, "shared-connections", isHidden, "the client has not seen the end of its stream")
+}
+
+// isResetHiddenByProxy uses net/http's server, which resets a stream as this project's does when its client has stopped
+// reading.
+func isResetHiddenByProxy(t *testing.T) bool {
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
 	startServer := func(handler http.Handler) *url.URL {
@@ -34,6 +44,7 @@ func TestKnownIssueGoReverseProxyHidesTheEndOfAStream(t *testing.T) {
 	resetStream := func(w http.ResponseWriter, _ *http.Request) {
 		_ = http.NewResponseController(w).Flush()
 		<-hasHeader
+		time.Sleep(50 * time.Millisecond)
 		panic(http.ErrAbortHandler)
 	}
 	proxy := httputil.NewSingleHostReverseProxy(startServer(http.HandlerFunc(resetStream)))
@@ -53,11 +64,10 @@ func TestKnownIssueGoReverseProxyHidesTheEndOfAStream(t *testing.T) {
 		defer close(ended)
 		_, _ = io.Copy(io.Discard, responseBody)
 	}(response.Body)
-	isHidden := false
 	select {
 	case <-ended:
+		return false
 	case <-time.After(2 * time.Second):
-		isHidden = true
+		return true
 	}
-	testsupport.ExpectFailure(t, "shared-connections", isHidden, "the client has not seen the end of its stream")
 }
