@@ -218,9 +218,11 @@ These are past runs. [Performance](../docs/performance.md) has the current figur
 - One machine: [where-the-time-goes](where-the-time-goes.md), [baseline](baseline.md), [full-scale](full-scale.md),
   [writeback](writeback.md), [other-shapes](other-shapes.md), [flow-control-results](flow-control-results.md),
   [cost-of-fixes](cost-of-fixes.md), [planned-load-through-gateways](planned-load-through-gateways.md),
-  [two-loads-against-v0.2.0](two-loads-against-v0.2.0.md), [quiet-machine-runs](quiet-machine-runs.md).
+  [two-loads-against-v0.2.0](two-loads-against-v0.2.0.md), [quiet-machine-runs](quiet-machine-runs.md),
+  [cost-of-limits](cost-of-limits.md), [overload-with-deadlines](overload-with-deadlines.md).
 - Many machines: [separate-machines](separate-machines.md), [wide-load](wide-load.md),
-  [wide-load-second-series](wide-load-second-series.md), [wide-load-third-series](wide-load-third-series.md).
+  [wide-load-second-series](wide-load-second-series.md), [wide-load-third-series](wide-load-third-series.md),
+  [full-size-after-the-speed-work](full-size-after-the-speed-work.md), [etcd-at-full-size](etcd-at-full-size.md).
 - Faults: [fault-matrix](fault-matrix.md), [matrix-sample](matrix-sample.md).
 - Single components: [component-measurements](component-measurements.md).
 - Faults, backups, gateways and TLS: [feature-measurements](feature-measurements.md).
