@@ -21,3 +21,8 @@ That is no evidence of a gain: the ranges overlap, and the old build's first run
 
 Neither build had a seed of 39 s or a write over 100 outside a fault, as earlier series had. So that difference is probably the machine's disk, or the sync between runs.
 Gateways, stock clients and the heavy load were not measured again.
+
+## A sample of the fault matrix
+
+`cutover matrix --scale 0.1 --parallel 5 --shard-count 4 --shard 0` ran on the code of `ce807930`, on 32 otherwise idle cores, and was stopped after 29 of its 42 cases. 28 passed.
+`matrix-007` kept the invariants and missed the 2 s of staleness, with 2,445 ms. It was neither traced nor repeated. The other cases were not run.
