@@ -104,7 +104,9 @@ That resembles the [documented manual case](../docs/migrate-etcd.md#losing-a-clu
 
 ## Review of the changes to the bench
 
-A model that had not written them read the three changes to the bench's judgement. Not counting a stopped cursor as a replay is as strict. The other two are looser, and remain to be replaced:
+A model that had not written them read the three changes to the bench's judgement. Not counting a stopped cursor as a replay is as strict. The other two were looser, and are undone:
 
-- `recover --discard` now follows any fault. A lost acknowledged write still fails the run, but the false quarantine of E10 no longer does.
-- The direct comparison skips a standby's backlog of over 16,000 revisions, so `history_fork` does not cover a long catch-up. The clients' record and the verification still do.
+- `recover --discard` followed any fault. A lost acknowledged write still failed the run, but the false quarantine of E10 did not.
+- The direct comparison skipped a standby's backlog of over 16,000 revisions, so `history_fork` did not cover a long catch-up.
+
+The runs above that followed those changes, among them the matrix, had the looser checks. Without them, E10 can fail a case, and the bench's own watch can stall a standby at full size.

@@ -88,12 +88,11 @@ func isFillQuota(event scenario.Event) bool { return event.Action == scenario.Ev
 
 var discardPattern = regexp.MustCompile(`cutover recover --discard (\d+)-(\d+)`)
 
-// discardUnreplayedWrites follows the advice in refusal, in a scenario with faults. A forced rollback leaves the writes
-// in progress on the target. The checker fails the run if one was acknowledged.
+// discardUnreplayedWrites follows the advice in refusal, in a scenario with fill_quota. A source that fills during a
+// rollback takes over without the writes that it has refused. The checker fails the run if one was acknowledged.
 func (r *run) discardUnreplayedWrites(ctx context.Context, s *site, refusal error) {
 	step := core.Step{Action: core.ActionRecover}
-	if match := discardPattern.FindStringSubmatch(refusal.Error()); match != nil &&
-		r.scenario.HasEvent(func(event scenario.Event) bool { return event.HitsProcesses() }) {
+	if match := discardPattern.FindStringSubmatch(refusal.Error()); match != nil && r.scenario.HasEvent(isFillQuota) {
 		_, err := fmt.Sscan(match[1]+" "+match[2], &step.Discard.First, &step.Discard.Last)
 		if err == nil {
 			_, err = r.monitor.Orchestrator.RunStep(ctx, s.Name, step, func(core.Progress) {})

@@ -19,7 +19,7 @@ var eventSeed = maphash.MakeSeed()
 // etcdHistory holds the revisions that a direct watch saw on one etcd cluster, between two restores.
 type etcdHistory struct {
 	clusterID uint64
-	// revisions is in order. It has a gap where a compaction or a catch-up overtook the watch.
+	// revisions is in order. It has a gap where a compaction overtook the watch.
 	revisions []etcdRevision
 }
 

@@ -30,10 +30,6 @@ const (
 	maxMemberIdleTimeout = 16 * time.Second
 )
 
-// maxWatchBacklog is the most revisions that an etcdReader catches up with. A lagging watch stalls its member for a
-// scan of the whole backlog, and gets fewer revisions than a bridge replays after a seed.
-const maxWatchBacklog = 16_000
-
 // etcdReader reads one etcd cluster with etcd's own client, past the gateways and the code under test.
 type etcdReader struct {
 	// members and watchers are parallel to the cluster's endpoints. A v2 target has no members.
@@ -84,8 +80,7 @@ func (e *etcdReader) recordHistory(ctx context.Context) {
 	}
 }
 
-// watchMember returns once member has failed, has been unresponsive for e.idleTimeout, or is far ahead. On a
-// cluster with a cursor, the next call then skips that backlog.
+// watchMember returns once member has failed, or has been unresponsive for e.idleTimeout.
 func (e *etcdReader) watchMember(ctx context.Context, member *clientv3.Client) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -104,9 +99,6 @@ func (e *etcdReader) watchMember(ctx context.Context, member *clientv3.Client) {
 	if last := int64(recorded.getLast()); last != 0 {
 		first = last + 1
 	}
-	if head := cursor.Header.Revision; len(cursor.Kvs) > 0 && head-first > maxWatchBacklog {
-		first = head
-	}
 	for first != 0 {
 		responses := member.Watch(ctx, "\x00", clientv3.WithFromKey(), clientv3.WithRev(first))
 		first = 0
@@ -123,9 +115,6 @@ func (e *etcdReader) watchMember(ctx context.Context, member *clientv3.Client) {
 				recorded.addEvent(event)
 			}
 			e.mutex.Unlock()
-			if len(response.Events) > 0 && response.Header.Revision-int64(recorded.getLast()) > maxWatchBacklog {
-				return
-			}
 		}
 	}
 }
