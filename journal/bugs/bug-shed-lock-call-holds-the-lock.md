@@ -11,3 +11,9 @@
 **Cost.** One request every 250 ms for each such call while the overload lasts.
 
 **Test.** `TestContenderIsNotRefusedOnceItsKeyExists`.
+
+## On a closing connection
+
+Reading found a second refusal that was not repeated. While a connection is being drained, a request that finds no slot gets `Unavailable` with "the request had no effect". That could end a call after its put, and the removal of its key too. It is now repeated in the same way; see `TestRepeatWhileShedRepeatsEachCallThatFoundNoSlot`.
+
+**Dismissed:** that the removal of a shed call deletes the key of its retry, and so admits a second holder. The removal is one transaction, which deletes the key only while an older one exists. A retry is told that it holds the lock only after a transaction has found none, and an older key cannot appear later. At worst, a retry that still waits on another server gets "session is expired". `TestCancelledLockDoesNotReleaseWhatItsRepetitionHolds` runs that race.

@@ -11,15 +11,19 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/replication"
+	"github.com/zorvanne/cutover/internal/wire/grpcserver"
 )
 
 const shedRetryDelay = 250 * time.Millisecond
 
-// RepeatWhileShed repeats attempt, which returns a gRPC status, until that is not "too many requests" or ctx ends.
+// RepeatWhileShed repeats attempt, which returns a gRPC status, until that is neither "too many requests" nor
+// grpcserver.ErrAbandoned, or ctx ends.
 func RepeatWhileShed(ctx context.Context, attempt func() error) error {
 	for {
+		err := attempt()
 		// convertOverloadError keeps the message.
-		if err := attempt(); status.Convert(err).Message() != rpctypes.ErrTooManyRequests.Error() {
+		if status.Convert(err).Message() != rpctypes.ErrTooManyRequests.Error() &&
+			!errors.Is(err, grpcserver.ErrAbandoned) {
 			return err
 		}
 		if !wakeup.Sleep(ctx, shedRetryDelay) {

@@ -16,7 +16,8 @@ import (
 	"github.com/zorvanne/cutover/internal/wire/h2server"
 )
 
-var errAbandoned = status.Error(codes.Unavailable,
+// ErrAbandoned ends a call of LocalClient that finds no slot while its connection is closing.
+var ErrAbandoned = status.Error(codes.Unavailable,
 	"cutover: this server is overloaded and is closing the connection; the request had no effect")
 
 // LocalClient calls the services of the server that runs a handler, as that handler's client would: with its metadata,
@@ -79,7 +80,7 @@ func (LocalClient) Invoke(ctx context.Context, name string, request, reply any, 
 	switch scheduler.submit(position) {
 	case resultAccepted:
 	case resultClosing:
-		return errAbandoned
+		return ErrAbandoned
 	case resultFull:
 		return c.convertError(c.ctx, rpctypes.ErrGRPCRequestTooManyRequests)
 	}
@@ -105,7 +106,7 @@ func (c *localCall) RunTask() {
 	c.finish(err)
 }
 
-func (c *localCall) abandon() { c.finish(errAbandoned) }
+func (c *localCall) abandon() { c.finish(ErrAbandoned) }
 
 func (c *localCall) finish(err error) {
 	c.err = convertToStatus(err).Err()
