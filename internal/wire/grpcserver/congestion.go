@@ -24,7 +24,8 @@ const (
 
 // window holds the slots of the congested lanes of one kind. scheduler.mutex guards it.
 type window struct {
-	runningCount int
+	// runningCount counts the slots in use, and laneCount the lanes that hold them.
+	runningCount, laneCount int
 	// Invariant: waiting is empty, or runningCount >= minWindowCount.
 	waiting list.List
 	// endedCount counts the calls that have ended since periodStart, and previousCount those of the period before.
@@ -38,6 +39,21 @@ func (w *window) hasRoom(now time.Time) bool {
 		w.periodStart, w.endedCount = now, 0
 	}
 	return w.runningCount < min(max(minWindowCount, w.previousCount, w.endedCount), sharedSlotCount)
+}
+
+// admitsLane reports whether l may start a call although w has no room. The calls of a few lanes can hold every slot
+// without using any CPU time, for example while their clients read no replies.
+func (w *window) admitsLane(l *lane) bool { return l.windowCount == 0 && w.laneCount < minWindowCount }
+
+// findNextLane returns the first waiting lane that may start a call, or nil. It passes under minWindowCount lanes.
+func (w *window) findNextLane(now time.Time) *lane {
+	hasRoom := w.hasRoom(now)
+	for next := w.waiting.Front(); next != nil && (hasRoom || w.laneCount < minWindowCount); next = next.Next() {
+		if l := next.Value.(*lane); hasRoom || w.admitsLane(l) {
+			return l
+		}
+	}
+	return nil
 }
 
 // isStale reports whether the call has used half of its timeout.
@@ -82,14 +98,19 @@ func (s *scheduler) markCongested(l *lane, now time.Time) {
 }
 
 func (s *scheduler) startInWindow(t *ticket) {
-	t.lane.windowCount++
-	s.getWindow(t.lane).runningCount++
+	w := s.getWindow(t.lane)
+	if t.lane.windowCount++; t.lane.windowCount == 1 {
+		w.laneCount++
+	}
+	w.runningCount++
 	s.workers.StartTask(t.task)
 }
 
 func (s *scheduler) releaseWindowSlot(l *lane) {
 	w := s.getWindow(l)
-	l.windowCount--
+	if l.windowCount--; l.windowCount == 0 {
+		w.laneCount--
+	}
 	w.runningCount--
 	w.endedCount++
 	s.fillWindow(w, time.Now())
@@ -98,8 +119,7 @@ func (s *scheduler) releaseWindowSlot(l *lane) {
 // fillWindow starts one call of each lane in turn: the oldest, or the newest while the oldest is stale. A stale call
 // stays parked until its client resets it, which costs no answer.
 func (s *scheduler) fillWindow(w *window, now time.Time) {
-	for w.waiting.Len() > 0 && w.hasRoom(now) {
-		l := w.waiting.Front().Value.(*lane)
+	for l := w.findNextLane(now); l != nil; l = w.findNextLane(now) {
 		w.waiting.MoveToBack(l.element)
 		next := l.parked.Front().Value.(*ticket)
 		if next.isStale(now) && now.Sub(next.arrivedAt) < next.timeout {

@@ -89,3 +89,37 @@ func TestOverloadWithDeadlinesKeepsItsThroughputAndEnds(t *testing.T) {
 		}
 	})
 }
+
+// The calls of a client that reads no replies wait for memory until their deadlines.
+func TestBlockedCallsOfOneLaneDoNotStarveAnotherCongestedLane(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler()
+		defer s.workers.Close()
+		submitCalls := func(l *lane, count int) (tasks []*recordedTask) {
+			l.congestedUntil = time.Now().Add(congestionHoldTime)
+			for range count {
+				task := &recordedTask{}
+				task.ticket = ticket{task: task, lane: l, arrivedAt: time.Now(), timeout: time.Minute}
+				s.submit(&task.ticket)
+				tasks = append(tasks, task)
+			}
+			return tasks
+		}
+		var blocked, light lane
+		submitCalls(&blocked, 2*minWindowCount)
+		for index, task := range submitCalls(&light, 3) {
+			if synctest.Wait(); !task.isStarted {
+				t.Fatalf("call %d of the light lane waits for the %d calls of another", index, blocked.windowCount)
+			}
+			s.releaseSlot(&light)
+		}
+
+		lanes := make([]lane, 2*minWindowCount)
+		for index := range lanes {
+			submitCalls(&lanes[index], 2)
+		}
+		if count := s.mainWindow.runningCount; count >= 2*minWindowCount {
+			t.Errorf("%d calls of congested lanes are running, expected under %d", count, 2*minWindowCount)
+		}
+	})
+}

@@ -96,7 +96,7 @@ func (s *scheduler) submit(t *ticket) submitResult {
 	l, w, isCongested := t.lane, s.getWindow(t.lane), s.isCongested(t)
 	waitingCount := int64(s.waiting.Len() + s.readWindow.waiting.Len() + s.mainWindow.waiting.Len())
 	switch {
-	case isCongested && w.waiting.Len() == 0 && w.hasRoom(time.Now()):
+	case isCongested && (w.waiting.Len() == 0 && w.hasRoom(time.Now()) || w.admitsLane(l)):
 		s.startInWindow(t)
 		return resultAccepted
 	case !isCongested && (l.runningCount < reservedSlotCount || s.sharedCount < sharedSlotCount):
