@@ -8,10 +8,13 @@ import "time"
 const (
 	// backlogHoldTime bridges the moments in which an overloaded site's admission queues are short.
 	backlogHoldTime = 2 * time.Second
+	// loadEvidenceHoldTime is for how long a backlog is attributed to the load after the last evidence of that. A disk
+	// or link that became slow during a burst would otherwise be excused for as long as it keeps clients waiting.
+	loadEvidenceHoldTime = 10 * time.Second
 	// Retention.ChangeBytesPerSecond is a mean of 30 s. It rises by 1/rateRiseDivisor in one second at twice the rate.
 	rateRiseDivisor = 32
-	// From busySourceDelay on, a source whose clients wait lacks CPU, and not confirmations.
-	busySourceDelay = overloadDelay / 3
+	// From busyDelay on, a cluster whose clients wait lacks CPU, and not confirmations.
+	busyDelay = overloadDelay / 3
 )
 
 // overloadMemory describes the latest period in which clients waited for admission.
@@ -19,8 +22,8 @@ type overloadMemory struct {
 	// backlogAt is when they last did, and priorRate is the target's rate of changes before that period.
 	backlogAt time.Time
 	priorRate int64
-	// isLoadCaused is true once the load has been seen to cause the backlog.
-	isLoadCaused bool
+	// loadSeenAt is when the load was last seen to cause the backlog, or zero.
+	loadSeenAt time.Time
 }
 
 func (c *observedCluster) hasBacklog() bool {
@@ -31,6 +34,8 @@ func (c *observedCluster) hasBacklog() bool {
 	return getMedian(delays) >= overloadDelay
 }
 
+func (c *observedCluster) isBusy() bool { return c.hasBacklog() && c.getDelay() >= busyDelay }
+
 // detectOverload reports whether the source is working through a backlog that the load has caused.
 func (t *tick) detectOverload() bool {
 	memory, rate := &t.overload, t.target.latest.Retention.ChangeBytesPerSecond
@@ -40,9 +45,9 @@ func (t *tick) detectOverload() bool {
 	if t.now.Sub(memory.backlogAt) > backlogHoldTime {
 		*memory = overloadMemory{priorRate: rate}
 	} else if memory.priorRate > 0 && rate > memory.priorRate+memory.priorRate/rateRiseDivisor ||
-		t.source.hasBacklog() && t.source.getDelay() >= busySourceDelay {
-		memory.isLoadCaused = true
+		t.source.isBusy() || !memory.loadSeenAt.IsZero() && t.target.isBusy() {
+		memory.loadSeenAt = t.now
 	}
 	position := timerKey{kind: timerSourcePosition, value: uint64(t.source.latest.Position.Sequence)}
-	return t.isWithin(position, memory.isLoadCaused, extendedStallTimeout)
+	return t.isWithin(position, t.now.Sub(memory.loadSeenAt) < loadEvidenceHoldTime, extendedStallTimeout)
 }

@@ -70,6 +70,34 @@ func TestSourceThatStopsApplyingInAnOverloadIsDetached(t *testing.T) {
 	s.expectTransitions("attach promote detach")
 }
 
+func TestSourceThatStaysSlowAfterABurstIsDetached(t *testing.T) {
+	s := startLaggingSource(t, RoleTarget, 1.1)
+	s.runFor(5 * time.Second)
+	modifyBurstStatus := s.target.modifyStatus
+	s.target.modifyStatus = func(status *replication.Status) {
+		modifyBurstStatus(status)
+		status.Retention.ChangeBytesPerSecond /= 2
+	}
+	s.runFor(loadEvidenceHoldTime - time.Second)
+	s.expectTransitions("attach promote")
+	s.runFor(3 * time.Second)
+	s.expectTransitions("attach promote detach")
+}
+
+// An overload can lower the rate of changes too.
+func TestBusyTargetKeepsAnOverloadAttributedToTheLoad(t *testing.T) {
+	s := startLaggingSource(t, RoleTarget, 1.1)
+	s.runFor(time.Second)
+	modifyBurstStatus := s.target.modifyStatus
+	s.target.modifyStatus = func(status *replication.Status) {
+		modifyBurstStatus(status)
+		status.Retention.ChangeBytesPerSecond /= 2
+	}
+	s.target.pollDelay = 80 * time.Millisecond
+	s.runFor(3 * loadEvidenceHoldTime)
+	s.expectTransitions("attach promote")
+}
+
 func TestPromoteWaitsOutAnOverload(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.runSteps("seed")
