@@ -11,6 +11,8 @@
 
 **Two regressions,** found by a second model tester. At first the initial transaction outlasted its call by 5 s, so a call that was cancelled in an outage took the lock afterwards; `TestLockThatIsCancelledInAnOutageIsNotTakenLater` shows that. And a call that was repeated after a timeout failed, because the first call's removal took their common key. A server now counts its running calls by key. Only the last one removes it, and a new one waits for a removal in progress.
 
+**A third,** found by running every script again. Gateways had begun to send writes that cover a range on other connections. The first transaction covers one and the read of the key did not, so the read passed it, and 5 of 5 keys stayed. The read now covers the same range; `TestRemovalOfACancelledLockFollowsItsDelayedEnqueue` shows that. This order is no proof: under load the two can take different connections, and the key then stays until its lease ends, as on etcd.
+
 **Cost.** As on etcd, a call that is repeated on another server fails if the first one's cancellation arrives while it waits.
 
 **Tests.** `TestWaiterWhoseKeyIsDeletedFails`, `TestLockWithAnUnknownOutcomeLeavesTheQueue` and `TestRepeatedLockOutlastsTheCancellationOfTheFirstCall`. `TestCancelledLockDoesNotReleaseWhatItsRepetitionHolds` now repeats the call on a second server, because the first would wait for the removal that the test holds back.

@@ -3,6 +3,7 @@ package etcdapi_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -217,6 +218,52 @@ func TestLockThatIsCancelledInAnOutageIsNotTakenLater(t *testing.T) {
 	defer time.AfterFunc(3*time.Second, func() { close(service.isBack) }).Stop()
 	<-service.finished
 	requireEqual(t, "the count of contenders", f.get("name/", clientv3.WithPrefix()).Count, 0)
+}
+
+// delayedEnqueue holds the transaction with which the second contender enters the queue, until the next write that
+// covers a range. As in a gateway's pool, other writes pass it.
+type delayedEnqueue struct {
+	kv.Service
+	cancelCall   context.CancelFunc
+	enqueueCount *atomic.Int64
+	held         chan *kv.Request
+	// nextWrite is closed once a write has followed the held one.
+	nextWrite chan struct{}
+}
+
+func (s delayedEnqueue) Do(ctx context.Context, request *kv.Request) (*kv.Response, error) {
+	txn := request.Op.Txn
+	if txn != nil && len(txn.Then) == 3 && s.enqueueCount.Add(1) == 2 {
+		s.held <- request
+		s.cancelCall()
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	if txn == nil || !request.IsWrite() || len(s.held) == 0 {
+		return s.Service.Do(ctx, request)
+	}
+	defer close(s.nextWrite)
+	enqueue := <-s.held
+	if slices.ContainsFunc(txn.Else, func(op kv.Op) bool { return op.Range != nil && !op.Range.Keys.IsSingleKey() }) {
+		_, _ = s.Service.Do(ctx, enqueue)
+	} else {
+		defer func() { _, _ = s.Service.Do(ctx, enqueue) }()
+	}
+	return s.Service.Do(ctx, request)
+}
+
+func TestRemovalOfACancelledLockFollowsItsDelayedEnqueue(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	service := delayedEnqueue{startNode(t), cancel, new(atomic.Int64), make(chan *kv.Request, 1), make(chan struct{})}
+	f := serveService(t, service, newMember())
+	_, err := f.lock(f.ctx, f.grant(600))
+	testsupport.RequireNoError(t, err)
+	_, err = f.lock(ctx, f.grant(600))
+	requireEqual(t, "status code", status.Code(err), codes.Canceled)
+	<-service.nextWrite
+	f.waitForContenders(1)
 }
 
 // delayedCleanup holds the transaction with which a cancelled call leaves its queue.

@@ -201,11 +201,13 @@ func (c *contender) leaveQueue(ctx context.Context) {
 	defer cancel()
 	if c.createRevision == 0 {
 		// The outcome of enqueue may be unknown. A read could pass it, so this one has a delete that never runs, and
-		// follows it through the log.
+		// follows it through the log. It also covers the same range, because servers queue such writes apart.
 		response, err := repeatingKeys.Txn(ctx, &pb.TxnRequest{
 			Compare: []*pb.Compare{compareCreateRevision(c.key, nil, pb.Compare_LESS, 0)},
 			Success: []*pb.RequestOp{c.newDeleteOp()},
-			Failure: []*pb.RequestOp{newRangeOp(&pb.RangeRequest{Key: c.key, KeysOnly: true})},
+			Failure: []*pb.RequestOp{
+				newRangeOp(&pb.RangeRequest{Key: c.key, KeysOnly: true}), newRangeOp(c.selectHolder()),
+			},
 		})
 		if err != nil {
 			return
