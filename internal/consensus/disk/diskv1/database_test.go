@@ -2,6 +2,7 @@ package diskv1
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -96,5 +97,42 @@ func TestDamagedMetaPageIsCorruption(t *testing.T) {
 				t.Fatalf("meta page %d, offset %d: error = %v, expected ErrCorrupt", metaPage, offset, err)
 			}
 		}
+	}
+}
+
+func TestBranchPageThatRefersToItselfIsCorruption(t *testing.T) {
+	directory := t.TempDir()
+	blobs, err := openDatabase(directory)
+	testsupport.RequireNoError(t, err)
+	for id := range disk.ChunkID(32) {
+		testsupport.RequireNoError(t, blobs.WriteChunk(id, newFrame(id)[:pageSize/8]))
+	}
+	var branchIDs []int
+	testsupport.RequireNoError(t, blobs.(*database).runRead(func(tx *bbolt.Tx) error {
+		for id := metaPageCount; id < int(tx.Size()/pageSize); id++ {
+			if page, err := tx.Page(id); err == nil && page.Type == "branch" {
+				branchIDs = append(branchIDs, id)
+			}
+		}
+		return nil
+	}))
+	testsupport.RequireNoError(t, blobs.Close())
+	if len(branchIDs) == 0 {
+		t.Fatal("the database has no branch page")
+	}
+	path := filepath.Join(directory, "chunks.db")
+	image, err := os.ReadFile(path)
+	testsupport.RequireNoError(t, err)
+	testsupport.RequireNoError(t, useDatabase(t, directory))
+
+	const firstChildOffset = 24
+	binary.NativeEndian.PutUint64(image[branchIDs[0]*pageSize+firstChildOffset:], uint64(branchIDs[0]))
+	testsupport.RequireNoError(t, os.WriteFile(path, image, 0o600))
+	// A read through that page would never return.
+	if blobs, err = openDatabase(directory); !errors.Is(err, disk.ErrCorrupt) {
+		t.Errorf("error = %v, expected ErrCorrupt", err)
+	}
+	if err == nil {
+		testsupport.RequireNoError(t, blobs.Close())
 	}
 }

@@ -17,6 +17,14 @@ const (
 	metaChecksumOffset = 72
 )
 
+// A page's header has its element count. Each element of a branch page follows, and ends with a child's page ID.
+const (
+	elementCountOffset = 10
+	pageHeaderSize     = 16
+	branchElementSize  = 16
+	childIDOffset      = 8
+)
+
 // checkMetaPages requires both meta records to be valid. With one damaged, bbolt uses the other,
 // which may undo the last commit. A record fits one sector, so a power loss does not tear it.
 func (d *database) checkMetaPages() error {
@@ -45,7 +53,7 @@ func (d *database) checkPages(tx *bbolt.Tx) error {
 	pageCount, freeCount := int(tx.Size()/pageSize), 0
 	// usedEnd is the page that follows the last used page and its overflow pages.
 	usedEnd := metaPageCount
-	contents := make([]byte, pageSize)
+	contents, tree := make([]byte, pageSize), pageTree{isNode: make([]bool, pageCount), parentIDs: map[uint64]uint64{}}
 	for id := metaPageCount; id < pageCount; id++ {
 		// Reading in order also fills the page cache, which bbolt's mapping does without readahead.
 		if _, err := d.file.ReadAt(contents, int64(id)*pageSize); errors.Is(err, io.EOF) {
@@ -70,11 +78,57 @@ func (d *database) checkPages(tx *bbolt.Tx) error {
 				page.OverflowCount)
 		default:
 			usedEnd = id + 1 + page.OverflowCount
+			tree.isNode[id] = page.Type != "freelist"
+			if page.Type == "branch" {
+				if err := tree.addBranch(uint64(id), contents); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	if listedCount := tx.DB().Stats().FreePageN; listedCount != freeCount {
 		return disk.NewCorruptError("the free list of chunks.db has %d pages, of which %d are in the file", listedCount,
 			freeCount)
+	}
+	return tree.checkParents()
+}
+
+// pageTree holds the references of branch pages. bbolt follows a cycle of them until the process has no memory left.
+type pageTree struct {
+	// isNode is true at the ID of each used leaf or branch page.
+	isNode    []bool
+	parentIDs map[uint64]uint64
+}
+
+func (t pageTree) addBranch(id uint64, contents []byte) error {
+	count := int(binary.NativeEndian.Uint16(contents[elementCountOffset:]))
+	if pageHeaderSize+count*branchElementSize > len(contents) {
+		return disk.NewCorruptError("branch page %d of chunks.db has %d elements", id, count)
+	}
+	for index := range count {
+		childID := binary.NativeEndian.Uint64(contents[pageHeaderSize+index*branchElementSize+childIDOffset:])
+		if _, hasParent := t.parentIDs[childID]; hasParent {
+			return disk.NewCorruptError("page %d of chunks.db has two parents", childID)
+		}
+		t.parentIDs[childID] = id
+	}
+	return nil
+}
+
+// checkParents requires each child to be a used page from which the parents lead to a root.
+func (t pageTree) checkParents() error {
+	// Every branch page has at least two children, so a deeper tree would not fit a file.
+	const maxDepth = 64
+	for childID := range t.parentIDs {
+		if childID >= uint64(len(t.isNode)) || !t.isNode[childID] {
+			return disk.NewCorruptError("a branch page of chunks.db refers to the unused page %d", childID)
+		}
+		for id, hasParent, depth := childID, true, 0; hasParent; depth++ {
+			if depth > maxDepth {
+				return disk.NewCorruptError("the parents of page %d of chunks.db form a cycle", childID)
+			}
+			id, hasParent = t.parentIDs[id]
+		}
 	}
 	return nil
 }
