@@ -120,7 +120,7 @@ func (c *Client) isStockWatch(keys kv.KeyRange) bool {
 }
 
 // RequestProgress makes the cursors of idle watches advance after one round trip,
-// instead of within 4 s. It does not wait.
+// instead of within 5 s. It does not wait.
 func (c *Client) RequestProgress() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

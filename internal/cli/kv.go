@@ -85,6 +85,9 @@ func (f *kvFlags) buildConfig(command *cobra.Command) (client.Config, error) {
 		return config, err
 	}
 	site, err := loaded.GetSite(f.site)
+	if err == nil {
+		err = refuseEtcdSite(site, "use etcdctl with a gateway, or --endpoints for a v2 target after the retire")
+	}
 	if err != nil {
 		return config, err
 	}

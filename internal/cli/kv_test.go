@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -151,6 +153,20 @@ func TestKVCommandsRejectInvalidFlags(t *testing.T) {
 	f.requireError("whole keyspace", "del", "", "--prefix")
 	f.requireError("neither may be negative", "watch", "key", "--revision", "-1")
 	f.requireError("unknown command", "list")
+}
+
+func TestKVRefusesASiteOfEtcd(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "plan.yaml")
+	testsupport.RequireNoError(t, os.WriteFile(path, []byte(`
+orchestrators: [127.0.0.1:1]
+sites:
+  - name: main
+    source: {name: old, version: etcd, endpoints: [127.0.0.1:2], peers: [127.0.0.1:3]}
+    target: {name: new, version: etcd, endpoints: [127.0.0.1:4], peers: [127.0.0.1:5]}
+    bridges: [{name: bridge-1}]
+    gateways: [{name: gateway-1, address: 127.0.0.1:6}]
+`), 0o600))
+	kvFixture{T: t, ctx: t.Context()}.requireError("use etcdctl", "get", "key", "--plan", path)
 }
 
 func TestKVRefusesAnotherKeyspaceThanItsPin(t *testing.T) {

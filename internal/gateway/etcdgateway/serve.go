@@ -162,11 +162,9 @@ func (s *Server) observeClusters(ctx context.Context, refuseSource context.Cance
 			s.config.Logger.Info("following a new epoch", "epoch", epoch.Number, "primary", epoch.Primary.String(),
 				"sync", epoch.IsSync())
 		}
-		if problem := s.site.GetProblem(); !errors.Is(problem, loggedProblem) {
-			if loggedProblem = problem; problem != nil {
-				s.config.Logger.Warn("not serving", "cluster", epoch.Primary.String(), "error", problem)
-			}
-		}
+		problem := s.site.GetProblem()
+		logProblemChange(s.config.Logger, epoch.Primary, loggedProblem, problem)
+		loggedProblem = problem
 		for index, client := range s.site.clients {
 			side, err := protocol.Side(index), client.GetProbeErrors()
 			// Without a link, the other cluster need not be running.
@@ -227,4 +225,15 @@ func (s *Server) getMemberStatus() etcdapi.MemberStatus {
 		status.Leader = s.config.Own.Name
 	}
 	return status
+}
+
+// logProblemChange logs the start and the end of a reason for which the gateway refuses its primary.
+func logProblemChange(logger *slog.Logger, primary protocol.Side, previous, current error) {
+	switch {
+	case errors.Is(current, previous):
+	case current != nil:
+		logger.Warn("not serving", "cluster", primary.String(), "error", current)
+	default:
+		logger.Info("accepted the primary", "cluster", primary.String())
+	}
 }

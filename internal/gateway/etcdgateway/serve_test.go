@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
+	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -45,5 +47,19 @@ func TestStartingGatewayAcceptsNoConnectionBeforeItServes(t *testing.T) {
 			testsupport.RequireNoError(t, <-served)
 			time.Sleep(time.Minute) // The calls in progress time out.
 		})
+	}
+}
+
+func TestGatewayLogsTheEndOfARefusalOfItsPrimary(t *testing.T) {
+	var output strings.Builder
+	logger := slog.New(slog.NewTextHandler(&output, nil))
+	var previous error
+	for _, current := range []error{nil, protocol.ErrReverted, protocol.ErrReverted, nil, nil} {
+		logProblemChange(logger, protocol.Source, previous, current)
+		previous = current
+	}
+	lines := strings.Split(strings.TrimSpace(output.String()), "\n")
+	if len(lines) != 2 || !strings.Contains(lines[0], "not serving") || !strings.Contains(lines[1], "accepted") {
+		t.Errorf("logged %q, expected the refusal and its end", lines)
 	}
 }
