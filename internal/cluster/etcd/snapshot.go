@@ -181,6 +181,9 @@ func (c *Connections) SaveSnapshot(ctx context.Context, path string, options Sna
 		}
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, os.ErrExist) {
+		err = fmt.Errorf("%w; nothing changed; next: restore that file if it is the open seed's, or name another", err)
+	}
 	if err != nil {
 		return SavedSnapshot{}, err
 	}
