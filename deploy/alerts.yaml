@@ -1,6 +1,6 @@
 # Prometheus alert rules. They expect the job of prometheus.yaml. docs/monitoring.md lists the metrics.
 # Every orchestrator replica reports every site, but one that is cut off has an old log or no statuses. So a site's rules
-# follow the leader, as cutover status does, and all replicas only while there is none.
+# follow the leader, as cutover status does, and at least half of the replicas while there is none.
 groups:
   - name: cutover
     rules:
@@ -24,8 +24,8 @@ groups:
           summary: "No node of site {{ $labels.site }} leads a serving primary, so writes wait. Check its nodes."
       - alert: CutoverRollbackUnavailable
         expr: >-
-          max by (site) (cutover_site_rollback_available and on (job, instance) cutover:reporting_replica) == 0
-          and max by (site) (cutover_site_is_migrating and on (job, instance) cutover:reporting_replica) == 1
+          avg by (site) (cutover_site_rollback_available and on (job, instance) cutover:reporting_replica) <= 0.5
+          and avg by (site) (cutover_site_is_migrating and on (job, instance) cutover:reporting_replica) >= 0.5
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -39,22 +39,27 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No step or automatic recovery runs. Restart the orchestrator replicas.
-      # The database has rules of its own below, which also cover a site without a migration.
+      # The database has rules of its own below, which also cover a site without a migration. Only a replica itself
+      # knows that its disk is full.
       - alert: CutoverSiteAlert
-        expr: min by (site, kind) (cutover_site_alert{kind!~"database_.*|members_differ"} and on (job, instance) cutover:reporting_replica) == 1
+        expr: >-
+          avg by (site, kind) (cutover_site_alert{kind!~"database_.*|members_differ"} and on (job, instance) cutover:reporting_replica) >= 0.5
+          or max by (site, kind) (cutover_site_alert{kind="disk_full"}) == 1
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "Site {{ $labels.site }} has the alert {{ $labels.kind }}. cutover status gives the cause and the next command."
       # A new member may take minutes to catch up.
       - alert: CutoverMembersDiffer
-        expr: min by (site) (cutover_site_alert{kind="members_differ"} and on (job, instance) cutover:reporting_replica) == 1
+        expr: avg by (site) (cutover_site_alert{kind="members_differ"} and on (job, instance) cutover:reporting_replica) >= 0.5
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "A change of the members of site {{ $labels.site }} is unfinished, or its plan lacks it. cutover status gives the next command."
       - alert: CutoverMirrorBroken
-        expr: count by (site) (cutover_site_state{link="broken"} and on (job, instance) cutover:reporting_replica) > 0
+        expr: >-
+          count by (site) (cutover_site_state{link="broken"} and on (job, instance) cutover:reporting_replica)
+          >= count by (site) (cutover_site_state and on (job, instance) cutover:reporting_replica) / 2
         for: 30s
         labels: {severity: warning}
         annotations:
@@ -68,7 +73,7 @@ groups:
         annotations:
           summary: "The mirror of site {{ $labels.site }} is {{ $value | humanizeDuration }} behind, so moves and promotes are refused."
       - alert: CutoverStepInterrupted
-        expr: max by (site) (cutover_site_step_interrupted and on (job, instance) cutover:reporting_replica) == 1
+        expr: avg by (site) (cutover_site_step_interrupted and on (job, instance) cutover:reporting_replica) >= 0.5
         for: 1m
         labels: {severity: warning}
         annotations:

@@ -157,38 +157,42 @@ func listFollowUps(ctx context.Context, group selectedGroup, result membership.R
 	}
 	next = append(next,
 		"set --peers "+strings.Join(peers, ",")+" for the next start of every node; none needs a restart now")
-	switch {
-	case group.migration == nil:
-	case !isPlanCurrent:
-		next = append(next, fmt.Sprintf("set the endpoints of cluster %s in the plan to [%s], and run cutover resume",
-			result.Cluster, strings.Join(endpoints, ", ")))
-	default:
-		if err := updateRunningPlan(ctx, group); err != nil {
-			next = append(next,
-				fmt.Sprintf("run cutover resume when the orchestrator is used again; it has not taken the plan: %v",
-					err))
-		}
+	if group.migration == nil {
+		return next
 	}
-	return next
-}
-
-// updateRunningPlan submits the plan with a step that changes nothing else, if the orchestrator has other endpoints for
-// the site.
-func updateRunningPlan(ctx context.Context, group selectedGroup) error {
 	ctx, cancel := context.WithTimeout(ctx, declarationTimeout)
 	defer cancel()
 	client := orchestrator.NewClient(group.migration, group.dial)
 	defer client.Close()
 	status, err := client.GetStatus(ctx)
-	if err != nil {
-		return err
-	}
 	running := core.FindOrchestration(status.Sites, group.site)
-	if running == nil || running.Site.Source.Equal(group.cluster) || running.Site.Target.Equal(group.cluster) {
-		return nil
+	resume := formatResumeCommand(running, err == nil, endpoints)
+	if !isPlanCurrent {
+		return append(next, fmt.Sprintf("set the endpoints of cluster %s in the plan to [%s], and run %s",
+			result.Cluster, strings.Join(endpoints, ", "), resume))
 	}
-	_, err = client.RunStep(ctx, group.site.Name, core.Step{Action: getIdempotentAction(running)}, nil)
-	return err
+	if running != nil && !running.Site.Source.Equal(group.cluster) && !running.Site.Target.Equal(group.cluster) {
+		_, err = client.RunStep(ctx, group.site.Name, core.Step{Action: getIdempotentAction(running)}, nil)
+	}
+	if err != nil {
+		next = append(next,
+			fmt.Sprintf("run %s when the orchestrator is used again; it has not taken the plan: %v", resume, err))
+	}
+	return next
+}
+
+// formatResumeCommand returns the command that gives the orchestrator a plan with endpoints. It takes a plan that has
+// none of its own addresses for that of another site. running is nil if it lacks the site, or has not answered.
+func formatResumeCommand(running *core.Orchestration, hasAnswered bool, endpoints []string) string {
+	switch {
+	case !hasAnswered:
+		return "cutover resume (with --replace-plan if no earlier address remains)"
+	case running != nil && !slices.ContainsFunc(endpoints, func(address string) bool {
+		return slices.Contains(slices.Concat(running.Site.Source.Endpoints, running.Site.Target.Endpoints), address)
+	}):
+		return "cutover resume --replace-plan"
+	}
+	return "cutover resume"
 }
 
 // getIdempotentAction returns an action that changes only the plan. After a cancel, any other one would register the

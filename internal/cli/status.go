@@ -42,13 +42,12 @@ type statusReport struct {
 // checkHealth returns the worst problem in r, or nil.
 func (r statusReport) checkHealth() (alert error) {
 	for _, site := range r.Sites {
-		switch {
-		case site.WritesBlocked != "":
-			return withExitCode(exitCodeOutage, fmt.Errorf("the writes of site %s are blocked", site.Name))
-		case r.OrchestratorError != "" && site.IsMigrating:
-			return withExitCode(exitCodeOutage, fmt.Errorf("site %s is migrating without an orchestrator", site.Name))
-		case len(site.Alerts) > 0:
-			alert = fmt.Errorf("site %s has the alert %s", site.Name, site.Alerts[0].Kind)
+		problem := fmt.Errorf("site %s has an %s: %s", site.Name, site.Health.Level, site.Health.Reason)
+		if site.Health.Level == core.HealthOutage {
+			return withExitCode(exitCodeOutage, problem)
+		}
+		if site.Health.Level == core.HealthAlert {
+			alert = problem
 		}
 	}
 	if len(r.ExpiringCertificates) > 0 {
@@ -68,8 +67,9 @@ It waits up to 2.2 s for an unresponsive node, and needs round trips below 500 m
 In JSON, "writes_blocked" and "rollback_blocked" are absent while all is well, and an unknown
 "lag_ns" or "lag_revisions" is null. A rollback with nothing to undo is "unnecessary".
 "step_warning" describes an undone or stalled step, "restore" the latest restore, and
-"lock_delay_ns" the remaining lock delay. "alerts" lists the ALERT lines. Every field whose
-name ends in _ns is in nanoseconds.`,
+"lock_delay_ns" the remaining lock delay. "alerts" lists the ALERT lines, and "health" has
+the worst problem. A count that is marked partial is a lower bound. Every field whose name ends
+in _ns is in nanoseconds.`,
 		Example: "  cutover status --plan plan.yaml --watch\n  cutover status --plan plan.yaml --json",
 		Args:    cobra.NoArgs,
 	}
@@ -217,6 +217,9 @@ func writeStatusText(writer io.Writer, report statusReport) error {
 }
 
 func writeSiteSummary(table io.Writer, site core.SiteStatus) {
+	if site.Health.Level != core.HealthOK {
+		printLine(table, "  health\t%s: %s", site.Health.Level, site.Health.Reason)
+	}
 	writes := fmt.Sprintf("%s, epoch %d, %s", site.Primary, site.Epoch, site.Mode)
 	if site.Mode == core.Unknown {
 		writes = fmt.Sprintf("unknown, epoch %d or later", max(1, site.Epoch))
@@ -277,14 +280,14 @@ func writeOrchestration(table io.Writer, orchestration *core.Orchestration, step
 	}
 	if running := orchestration.Running; running != nil {
 		printLine(table, "  running\t%s: %s", running.Step, formatProgress(*running))
-	} else if finished := orchestration.Finished; finished != nil {
+	} else if finished := cmp.Or(orchestration.GetLastStep(), orchestration.Finished); finished != nil {
 		printLine(table, "  last step\t%s %s: %s", finished.Step, finished.Outcome, finished.Message)
 	}
 	if stepWarning != "" {
 		printLine(table, "  \t%s", stepWarning)
 	}
 	if orchestration.LastRecovery != "" {
-		printLine(table, "  last recovery\t%s", orchestration.LastRecovery)
+		printLine(table, "  last recovery\t%s", orchestration.DescribeLastRecovery())
 	}
 }
 
@@ -334,8 +337,14 @@ func writeGroupTable(table io.Writer, site core.SiteStatus) {
 		if !group.Planned {
 			route += " (not in the plan)"
 		}
-		printLine(table, "  %s\t%d\t%d\t%d\t%d\t%s", quote.FormatShellWord(group.Group), group.SourceClientCount,
-			group.TargetClientCount, group.UnresponsiveCount, group.WatchCount, route)
+		formatCount := func(count int64, isPartial bool) string {
+			return core.MarkLowerBound(fmt.Sprint(count), isPartial)
+		}
+		printLine(table, "  %s\t%s\t%s\t%s\t%s\t%s", quote.FormatShellWord(group.Group),
+			formatCount(group.SourceClientCount, group.IsSourceCountPartial),
+			formatCount(group.TargetClientCount, group.IsTargetCountPartial),
+			formatCount(group.UnresponsiveCount, group.IsPartial()), formatCount(group.WatchCount, group.IsPartial()),
+			route)
 	}
 }
 

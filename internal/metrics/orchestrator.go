@@ -78,11 +78,18 @@ func (s Site) writeMetrics(w sampleWriter) {
 	}
 	for _, group := range s.Groups {
 		for _, clients := range []struct {
-			cluster core.ClusterStatus
-			count   int64
-		}{{s.Source, group.SourceClientCount}, {s.Target, group.TargetClientCount}} {
+			cluster   core.ClusterStatus
+			count     int64
+			isPartial bool
+		}{
+			{s.Source, group.SourceClientCount, group.IsSourceCountPartial},
+			{s.Target, group.TargetClientCount, group.IsTargetCountPartial},
+		} {
+			if clients.isPartial && clients.count == 0 {
+				continue
+			}
 			w.addLabel("group", group.Group).addLabel("cluster", string(clients.cluster.Name)).
-				writeGauge("site_clients", "Responsive clients of a group that use the cluster.",
+				writeGauge("site_clients", "Responsive clients of a group that use the cluster; absent if unknown.",
 					float64(clients.count))
 		}
 	}

@@ -100,6 +100,7 @@ func TestIsolatedReplicaNeitherRaisesNorSuppressesASiteRule(t *testing.T) {
 	}
 	for name, replicas := range map[string][3]metrics.Orchestrator{
 		"isolated replica": {leader, follower, isolated}, "no leader": {follower, follower, follower},
+		"isolated replica and no leader": {follower, follower, isolated},
 	} {
 		t.Run(name, func(t *testing.T) {
 			actual := slices.DeleteFunc(listFiringAlerts(t, replicas, ""), func(name string) bool {

@@ -24,7 +24,9 @@ type Replica struct {
 	IsLeader bool   `json:"is_leader"`
 	Term     uint64 `json:"term"`
 	// IsDiskFull is true if the replica has no space for its log.
-	IsDiskFull     bool     `json:"is_disk_full,omitempty"`
+	IsDiskFull bool `json:"is_disk_full,omitempty"`
+	// HasLogReserve is true while it could take entries on a full disk.
+	HasLogReserve  bool     `json:"has_log_reserve,omitempty"`
 	ConnectedPeers []string `json:"connected_peers,omitempty"`
 	// IsRecovering is consensus.State.Recovering.
 	IsRecovering bool `json:"is_recovering,omitempty"`

@@ -73,14 +73,15 @@ func (s *server) handleReplica(writer http.ResponseWriter, request *http.Request
 	state := s.node.GetState()
 	writeJSON(writer, http.StatusOK, Replica{
 		Name: s.config.Name, Leader: state.Leader, IsLeader: isLeader, Term: state.Term,
-		IsDiskFull: isDiskFull(s.space), IsRecovering: state.Recovering,
+		IsDiskFull: isDiskFull(s.space), HasLogReserve: s.space.HasLogReserve(), IsRecovering: state.Recovering,
 		ConnectedPeers: s.node.ListConnectedPeers(), JoinWait: state.Wait,
 	})
 }
 
 func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) {
 	state := s.log.getSnapshot()
-	status := Status{Leader: s.config.Name, Sites: []core.SiteStatus{}, LogStall: s.findLogStall()}
+	view := s.describeOwnLog()
+	status := Status{Leader: s.config.Name, Sites: []core.SiteStatus{}, LogStall: view.LogStall}
 	for _, name := range state.ListActiveSites() {
 		var observation core.Observation
 		var progress core.Progress
@@ -88,10 +89,7 @@ func (s *server) handleStatus(writer http.ResponseWriter, _ *http.Request) {
 			observation, progress = driver.observer.GetObservation(), *driver.progress.Load()
 		}
 		site := state.Sites[name]
-		view := core.OrchestratorView{
-			HasLeader: true, LogStall: status.LogStall, FullDiskReplicas: s.listFullDiskReplicas(),
-			Orchestration: site.DescribeOrchestration(progress),
-		}
+		view.HasLeader, view.Orchestration = true, site.DescribeOrchestration(progress)
 		status.Sites = append(status.Sites, core.DescribeSite(site.Site, site.Settings, observation, view))
 	}
 	writeJSON(writer, http.StatusOK, status)

@@ -64,6 +64,7 @@ func (s *server) findLogStall() *core.LogStall {
 type diskSpace interface {
 	IsFull() bool
 	GetFreeBytes() int64
+	HasLogReserve() bool
 }
 
 // isDiskFull does not wait for a refused write, because an idle log makes none.
@@ -71,10 +72,25 @@ func isDiskFull(space diskSpace) bool {
 	return space.IsFull() || space.GetFreeBytes() < minFreeDiskBytes
 }
 
-// listFullDiskReplicas returns this replica's name if its disk is full. A replica does not know the others' disks.
-func (s *server) listFullDiskReplicas() []string {
+// describeOwnLog returns the view of this replica, which does not know the others' disks.
+func (s *server) describeOwnLog() core.OrchestratorView {
+	view := core.OrchestratorView{LogStall: s.findLogStall()}
 	if isDiskFull(s.space) {
-		return []string{s.config.Name}
+		view.FullDiskReplicas = []string{s.config.Name}
+		view.LacksLogSpace = s.node.GetState().IsLeader && !s.space.HasLogReserve()
 	}
-	return nil
+	return view
+}
+
+// lacksLogSpace reports whether full disks leave no quorum of replicas. One that has not answered is zero.
+func lacksLogSpace(replicas []Replica) bool {
+	var exhaustedCount, writableCount int
+	for _, replica := range replicas {
+		if replica.IsDiskFull && !replica.HasLogReserve {
+			exhaustedCount++
+		} else if replica.Name != "" {
+			writableCount++
+		}
+	}
+	return exhaustedCount > 0 && writableCount <= len(replicas)/2
 }

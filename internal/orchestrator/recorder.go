@@ -63,12 +63,8 @@ func (s *server) recordClusters(ctx context.Context, site plan.Site, recorder *s
 		if driver, found := s.getDriver(site.Name); found {
 			progress = *driver.progress.Load()
 		}
-		raft := s.node.GetState()
-		view := core.OrchestratorView{
-			HasLeader: raft.Leader != "" && !raft.Recovering, LogStall: s.findLogStall(),
-			FullDiskReplicas: s.listFullDiskReplicas(),
-			Orchestration:    state.DescribeOrchestration(progress),
-		}
+		raft, view := s.node.GetState(), s.describeOwnLog()
+		view.HasLeader, view.Orchestration = raft.Leader != "" && !raft.Recovering, state.DescribeOrchestration(progress)
 		status := core.DescribeSite(state.Site, state.Settings, observer.GetObservation(), view)
 		if running := status.Orchestration.Running; running != nil {
 			// Only the leader knows the activity within a task.

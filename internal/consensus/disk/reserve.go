@@ -59,3 +59,9 @@ func (r *spaceReserve) refill(getFreeBytes func() int64) {
 		_ = file.Close()
 	}
 }
+
+// HasLogReserve reports whether a log entry that finds the disk full can still free a step of the reserve.
+func (s *Store) HasLogReserve() bool {
+	reserve := &s.space.reserve
+	return reserve.stepBytes > 0 && reserve.getSize() > electionStepCount*reserve.stepBytes
+}

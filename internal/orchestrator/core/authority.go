@@ -107,7 +107,7 @@ func (t *tick) runCloseLink() {
 			t.reportActivity("waiting for cluster %s to stop depending on the orchestrator for its restarts%s",
 				t.source.Name, t.registrationSender.describeError())
 		} else if !t.waitForCleanup() {
-			t.next.IsCancelled = true
+			t.next.IsCancelled, t.next.LastRecovery, t.next.LastRecoveryUnixSeconds = true, "", 0
 			t.finishTask("the migration is cancelled, and cluster %s is standalone", t.source.Name)
 		}
 		return

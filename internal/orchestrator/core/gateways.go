@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -24,8 +25,8 @@ func (f *observedSite) listDedicatedGateways() []NodeView {
 	})
 }
 
-func (f *observedSite) describeGateways() (gateways []GatewayStatus) {
-	for _, planned := range f.site.Gateways {
+func (f *observedSite) describeGateways(plannedGateways []plan.Gateway) (gateways []GatewayStatus) {
+	for _, planned := range plannedGateways {
 		var view NodeView
 		if index := slices.IndexFunc(f.gateways, func(view NodeView) bool {
 			return view.Address == planned.Address
@@ -62,14 +63,24 @@ func (f *observedSite) findGatewayProblem(name string, status *replication.Statu
 	return ""
 }
 
-// checkGateways fails if a dedicated gateway serves no client, or keeps a healthy standby from sync mode.
-func (f *observedSite) checkGateways() *refusal {
-	var problems []string
-	for _, gateway := range f.describeGateways() {
+func listGatewayProblems(gateways []GatewayStatus) (problems []string) {
+	for _, gateway := range gateways {
 		if gateway.Problem != "" {
 			problems = append(problems, gateway.Name+" "+gateway.Problem)
 		}
 	}
+	return problems
+}
+
+// checkGateways fails if a dedicated gateway serves no client, or keeps a healthy standby from sync mode, or if a
+// retired node has no gateway to forward to.
+func (f *observedSite) checkGateways() *refusal {
+	planned := f.site.Gateways
+	if all := f.site.ListAllGateways(); f.isRetired() && len(listGatewayProblems(f.describeGateways(all))) == len(all) &&
+		f.source.countNodes(func(status *replication.Status) bool { return status.Forwarding != nil }) > 0 {
+		planned = all
+	}
+	problems := listGatewayProblems(f.describeGateways(planned))
 	if len(problems) == 0 {
 		if problem := f.standby.latest.Adapter.GatewayProblem; problem != "" && f.hasCurrentCopy() &&
 			f.standby.isHealthy() {
@@ -79,5 +90,5 @@ func (f *observedSite) checkGateways() *refusal {
 		return nil
 	}
 	return refuseTemporarily("check their logs and /readyz, or remove them from the plan",
-		"%d of %d gateways serve no client: %s", len(problems), len(f.site.Gateways), formatList(problems))
+		"%d of %d gateways serve no client: %s", len(problems), len(planned), formatList(problems))
 }

@@ -220,7 +220,7 @@ func (t *tick) pauseIfUnhealthy(group string) bool {
 	operation.TaskIndex++
 	t.next.StepSerial++ // No delayed admission may follow the move back.
 	operation.Tasks = append(slices.Clip(operation.Tasks[:operation.TaskIndex]), Task{Kind: taskMoveBack, Group: group})
-	t.next.LastRecovery = fmt.Sprintf("decided to move group %q back: %s", group, failure)
+	t.setLastRecovery("decided to move group %q back: %s", group, failure)
 	t.decide(DecisionAdvance, "%s", t.next.LastRecovery)
 	return true
 }

@@ -100,39 +100,6 @@ func TestKnownIssueRevertedOrchestratorForgetsAPause(t *testing.T) {
 		"the paused site was promoted without a resume")
 }
 
-func TestKnownIssueRollbackIsShownAsAvailableWithFullOrchestratorDisks(t *testing.T) {
-	s := newSimulation(t, 1)
-	s.runSteps("seed", "promote")
-	s.runFor(time.Second)
-	view := s.getOrchestratorView()
-	view.FullDiskReplicas = []string{"o1", "o2", "o3"}
-	status := DescribeSite(s.Site, s.plan.Settings, s.views, view)
-	testsupport.ExpectFailure(t, "bug-full-orchestrator-disks-unreported", status.Rollback == RollbackAvailable,
-		"the rollback is %s, although no replica can log it", status.Rollback)
-}
-
-func TestKnownIssueSiteStartsAfterAFailureThatOvertakesItsProposal(t *testing.T) {
-	s := newSimulation(t, 4)
-	s.rollout = &Rollout{WaveSizes: []int{1}, Concurrency: 2}
-	id := s.submitStep("run")
-	failing, next := s.sites[2], s.sites[3]
-	getProgress := func(site *fakeSite) Progress {
-		progress, _ := s.state.Sites[site.Name].FindProgress(id)
-		return progress
-	}
-	s.runUntil("site-3 starts", func() bool { return !getProgress(failing).IsQueued })
-	s.submitStepTo(failing, "pause")
-	s.waitForOutcome("site-2", id)
-	// That tick has proposed the start of site-4, which the next one commits.
-	s.submitStepTo(failing, "rollback all")
-	if outcome := getProgress(failing).Outcome; outcome != OutcomeInterrupted || !getProgress(next).IsQueued {
-		t.Fatalf("site-3 is %s and site-4 has %+v, expected it to be queued after the failure", outcome,
-			getProgress(next))
-	}
-	testsupport.ExpectFailure(t, "fleet", s.waitForOutcome(next.Name, id).Outcome == OutcomeDone,
-		"site-4 was migrated after the failure of site-3")
-}
-
 func TestKnownIssueLateExpiriesFailTheBakeOfTheNextGroup(t *testing.T) {
 	s := newSimulation(t, 1)
 	id := s.startStrictRun("run")

@@ -73,7 +73,7 @@ func (t *tick) verifyAutomatically() {
 	case verdict.compared:
 		t.recordVerdict(verdict)
 		if !verdict.passed {
-			t.next.LastRecovery = verdict.message
+			t.setLastRecovery("%s", verdict.message)
 		}
 	case t.measureDuration(timerKey{kind: timerFailedVerification}) >= reverifyDelay:
 		t.verification = nil

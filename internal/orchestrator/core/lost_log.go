@@ -25,7 +25,7 @@ func (t *tick) pauseAfterLostLog() {
 	t.decision.Pauses = true
 	t.next.MayLackPlan = t.next.MayLackPlan || !t.record.isPlanConfirmed()
 	if t.decision.Kind == DecisionReconcile {
-		t.next.LastRecovery = reason
+		t.setLastRecovery("%s", reason)
 	}
 	if operation := t.record.Operation; operation != nil && operation.Step.isForward() && operation.Failure == "" &&
 		t.decision.Outcome == "" {

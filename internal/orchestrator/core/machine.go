@@ -246,6 +246,10 @@ func (t *tick) decide(kind DecisionKind, format string, arguments ...any) {
 	t.decision.Kind, t.decision.Reason = kind, fmt.Sprintf(format, arguments...)
 }
 
+func (t *tick) setLastRecovery(format string, arguments ...any) {
+	t.next.LastRecovery, t.next.LastRecoveryUnixSeconds = fmt.Sprintf(format, arguments...), t.medianTime.Unix()
+}
+
 func (t *tick) proposeDecision() {
 	t.decision.IgnoresPause = !t.isMovingForward
 	isRepeat := t.proposal.version == t.durable.Version && t.proposal.kind == t.decision.Kind &&

@@ -75,12 +75,14 @@ func (t *tick) runMove(group string, destination *observedCluster) {
 			t.recordPendingBake(group)
 		}
 		t.startTask()
-		t.decide(DecisionMove, "moving %d clients of group %q to cluster %s", remaining, group, destination.Name)
+		t.decide(DecisionMove, "moving %d clients of group %q to cluster %s", t.countReportedClients(group, origin),
+			group, destination.Name)
 		return
 	}
 
 	if t.task.clientCount == 0 && origin.hasQuorum() {
 		t.task.clientCount = remaining + destination.sumClients(group).ActiveCount
+		t.task.reportedClientCount = t.countReportedClients(group, origin) + t.countReportedClients(group, destination)
 		if isForward {
 			t.task.clientCount += countEtcdConnections(origin.recent, group)
 		}
@@ -89,7 +91,8 @@ func (t *tick) runMove(group string, destination *observedCluster) {
 	if t.hasStockClients(group) && isForward && !isFenced {
 		remaining = t.task.clientCount - t.task.clientCount*int64(t.getRoute(group).Admitted)/replication.FullAdmission
 	}
-	t.reportCount(max(0, t.task.clientCount-remaining), t.task.clientCount, UnitClients)
+	t.reportCount(t.task.reportedClientCount*max(0, t.task.clientCount-remaining)/max(1, t.task.clientCount),
+		t.task.reportedClientCount, UnitClients)
 	switch {
 	case isForward && t.durable.Paused:
 		t.reportPause()
@@ -104,6 +107,15 @@ func (t *tick) runMove(group string, destination *observedCluster) {
 	default:
 		t.advanceRoute(group, origin, destination)
 	}
+}
+
+// countReportedClients counts as the status does. The pace also counts the sessions that only carry stock clients.
+func (f *observedSite) countReportedClients(group string, cluster *observedCluster) int64 {
+	sourceCount, targetCount := f.countClients(group, f.listEtcdHosts())
+	if cluster == f.source {
+		return sourceCount
+	}
+	return targetCount
 }
 
 // raiseRoute reports whether a client of group holds an epoch that outranks the route, and then raises the route above

@@ -72,7 +72,8 @@ type Operation struct {
 	PreviousSite  string   `json:"previous_site,omitempty"`
 	EarlierSites  []string `json:"earlier_sites,omitempty"`
 	FinishedSites []string `json:"finished_sites,omitempty"`
-	// Rollout is nil if the sites run one at a time. WaveSites holds the predecessors in the same Wave.
+	// Rollout is nil if the sites run one at a time. WaveSites holds the predecessors in the same Wave, and from the
+	// start only those that were unfinished then.
 	Rollout   *Rollout `json:"rollout,omitempty"`
 	Wave      int      `json:"wave,omitempty"`
 	WaveSites []string `json:"wave_sites,omitempty"`
@@ -185,6 +186,8 @@ type taskMemory struct {
 	// position in thousandths.
 	clientCount int64
 	admitted    float64
+	// reportedClientCount is that size as the status counts it.
+	reportedClientCount int64
 	// priorLatencies has each cluster's sustained write latency from before the move could have raised it.
 	priorLatencies [2]time.Duration
 	// standbySequence is what each lagging node of the target must reach before the task starts.
@@ -221,6 +224,9 @@ func (t *tick) advanceOperation() {
 	t.isMovingForward = operation.Step.isForward() && operation.Failure == ""
 	if operation.PreviousSite != "" {
 		t.waitForEarlierSites()
+		return
+	}
+	if operation.isAtTask(taskPreflight) && !t.confirmStart() {
 		return
 	}
 	t.operationAge = t.measureDuration(timerKey{kind: timerOperation, subject: string(operation.ID)})

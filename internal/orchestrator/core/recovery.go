@@ -261,7 +261,7 @@ func (t *tick) detachSource(reason string) {
 	if t.record.MayLackRollback || t.source.isHealthy() && !t.source.latest.Control.IsUsable() {
 		t.next.Transition.Compared = t.target.latest.GetCopy().History.Position
 	}
-	t.next.LastRecovery = fmt.Sprintf("detach at epoch %d: %s", t.next.Transition.To.Epoch, reason)
+	t.setLastRecovery("detach at epoch %d: %s", t.next.Transition.To.Epoch, reason)
 	if operation := t.record.Operation; operation != nil && operation.Step.Action == ActionRun {
 		t.endOperation(OutcomeInterrupted,
 			fmt.Sprintf("%s; cluster %s accepts writes alone, "+
@@ -292,7 +292,7 @@ func (t *tick) forceRollback(syncEpoch replication.Epoch, reason string) {
 // recordRecovery describes the decided transition, which gives authority to primary, and ends a step that it
 // contradicts.
 func (t *tick) recordRecovery(primary *observedCluster, reason string) {
-	t.next.LastRecovery = fmt.Sprintf("%s at epoch %d: %s", t.next.Transition.Kind, t.next.Transition.To.Epoch, reason)
+	t.setLastRecovery("%s at epoch %d: %s", t.next.Transition.Kind, t.next.Transition.To.Epoch, reason)
 	if operation := t.record.Operation; operation != nil && operation.Step.isForward() {
 		t.endOperation(OutcomeInterrupted,
 			fmt.Sprintf("%s; writes go to cluster %s; next: %s", t.next.LastRecovery, primary.Name, commandStatus))

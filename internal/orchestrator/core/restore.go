@@ -77,7 +77,7 @@ func (f *observedSite) precedesRestore(cluster *observedCluster) bool {
 // has overtaken.
 func (t *tick) recordRestore(cluster *observedCluster) {
 	t.decide(DecisionReconcile, "cluster %s %s", cluster.Name, DescribeRestore(cluster.latest.Control.Restore))
-	t.next.LastRecovery = fmt.Sprintf("restore at epoch %d: %s", cluster.getEpoch(), t.decision.Reason)
+	t.setLastRecovery("restore at epoch %d: %s", cluster.getEpoch(), t.decision.Reason)
 	t.next.PendingGroupBake, t.next.LacksBaseline = nil, false
 	t.clearPendingBake("")
 	if operation := t.record.Operation; operation != nil && (operation.HasEffect || operation.PredatesRestart) {

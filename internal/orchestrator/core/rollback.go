@@ -68,8 +68,10 @@ func (f *observedSite) checkReattach() *refusal {
 	return failed
 }
 
+// hasRunningStep is false for a step that waits for other sites, because it has changed nothing.
 func (f *observedStatus) hasRunningStep() bool {
-	return f.orchestrator.Orchestration != nil && f.orchestrator.Orchestration.Running != nil
+	running := f.orchestrator.Orchestration
+	return running != nil && running.Running != nil && !running.Running.IsQueued
 }
 
 // hasChangesToUndo reports whether "rollback all" would interrupt a step, or return write authority, a route or a

@@ -131,7 +131,7 @@ func (t *tick) waitForEarlierSites() {
 		switch progress, _ := site.FindProgress(operation.ID); {
 		case progress.Outcome == OutcomeRunning:
 			unfinished = append(unfinished, name)
-		case progress.Outcome == OutcomeDone || progress.Cause == CauseUnreachable:
+		case progress.letsRolloutContinue():
 			finished = append(finished, name)
 			// Recording each outcome at once takes a quadratic number of entries. A rollout does so only before the
 			// site's bounded history drops the outcome, and for a skipped site, which findOrderConflict would take for
@@ -139,32 +139,79 @@ func (t *tick) waitForEarlierSites() {
 			needsRecord = needsRecord || operation.Rollout == nil || progress.Outcome != OutcomeDone ||
 				site.hasLongHistorySince(operation.ID)
 		default:
-			t.decision.Cause = CauseHalted
-			t.endOperation(OutcomeRefused, describeHaltedSequence(name))
+			t.haltAfter(name)
 			return
 		}
 	}
+	awaited := slices.Concat(unfinished, t.listFollowedSites())
+	mayStart := len(awaited) == 0 || operation.mayRunBeside(unfinished, len(awaited))
 	switch {
-	case len(unfinished) == 0 || operation.mayRunBeside(unfinished) && !t.durable.Paused:
-		t.decide(DecisionAdvance, "starting with %d earlier sites unfinished", len(unfinished))
-		operation.PreviousSite, operation.EarlierSites, operation.FinishedSites, operation.WaveSites = "", nil, nil, nil
+	case len(awaited) == 0 || mayStart && !t.durable.Paused:
+		t.decide(DecisionAdvance, "starting with %d other sites unfinished", len(awaited))
+		operation.PreviousSite, operation.EarlierSites, operation.FinishedSites = "", nil, nil
+		operation.WaveSites = unfinished
 	case needsRecord:
 		t.decide(DecisionAdvance, "finished sites: %s", formatList(finished))
 		for _, name := range finished {
 			operation.removePredecessor(name)
 		}
 		operation.FinishedSites = slices.Concat(operation.FinishedSites, finished)
-	case operation.mayRunBeside(unfinished):
+	case mayStart:
 		t.reportPause()
 	default:
-		t.reportActivity("waiting for site %s", unfinished[0])
+		t.reportActivity("waiting for site %s", awaited[0])
 	}
 }
 
-// mayRunBeside reports whether o may start before the predecessors in unfinished, which is in their order and not
-// empty.
-func (o *Operation) mayRunBeside(unfinished []string) bool {
-	return o.Rollout != nil && len(unfinished) < o.Rollout.Concurrency && slices.Contains(o.WaveSites, unfinished[0])
+func (p Progress) letsRolloutContinue() bool {
+	return p.Outcome == OutcomeDone || p.Cause == CauseUnreachable
+}
+
+func (t *tick) haltAfter(failedSite string) {
+	t.decision.Cause = CauseHalted
+	t.endOperation(OutcomeRefused, describeHaltedSequence(failedSite))
+}
+
+// listFollowedSites returns the sites, other than predecessors, on which the rollout follows an earlier command. That
+// command does not count this site, so they count toward Concurrency until they finish, even while they are queued.
+func (t *tick) listFollowedSites() (names []string) {
+	operation := t.record.Operation
+	if operation.Rollout == nil {
+		return nil
+	}
+	for name, site := range t.state.Sites {
+		if other := site.Record.Operation; other != nil && slices.Contains(other.Followers, operation.ID) &&
+			!slices.Contains(operation.listPredecessors(), name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+// confirmStart reports whether the preflight may go on. The start was decided on a state that may have lacked an
+// earlier site's failure, and every later tick sees all entries before the start. The first site was never queued.
+func (t *tick) confirmStart() bool {
+	operation := t.record.Operation
+	for _, name := range operation.WaveSites {
+		if progress, found := t.state.Sites[name].FindProgress(operation.ID); found &&
+			progress.Outcome != OutcomeRunning && !progress.letsRolloutContinue() {
+			t.haltAfter(name)
+			return false
+		}
+	}
+	if followed := t.listFollowedSites(); len(followed) > 0 && !operation.mayRunBeside(nil, len(followed)) {
+		t.reportActivity("waiting for site %s", followed[0])
+		return false
+	}
+	return true
+}
+
+// mayRunBeside reports whether o may start beside otherCount sites. They include the predecessors in unfinished, which
+// is in their order.
+func (o *Operation) mayRunBeside(unfinished []string, otherCount int) bool {
+	return o.Rollout != nil && otherCount < o.Rollout.Concurrency &&
+		(len(unfinished) == 0 || slices.Contains(o.WaveSites, unfinished[0]))
 }
 
 // hasLongHistorySince reports whether more operations have finished after id than can follow one.

@@ -200,3 +200,49 @@ func TestRolloutContinuesOneSiteAtATimeWithoutItsFields(t *testing.T) {
 		t.Fatalf("%d sites ran at once, expected 1", s.maxRunningCount)
 	}
 }
+
+func TestSiteIsHaltedByAFailureThatOvertakesItsStart(t *testing.T) {
+	s := newSimulation(t, 4)
+	s.rollout = &Rollout{WaveSizes: []int{1}, Concurrency: 2}
+	id := s.submitStep("run")
+	failing, next := s.sites[2], s.sites[3]
+	getProgress := func(site *fakeSite) Progress {
+		progress, _ := s.state.Sites[site.Name].FindProgress(id)
+		return progress
+	}
+	s.runUntil("site-3 starts", func() bool { return !getProgress(failing).IsQueued })
+	s.submitStepTo(failing, "pause")
+	s.waitForOutcome("site-2", id)
+	// That tick has proposed the start of site-4, which the next one commits.
+	s.submitStepTo(failing, "rollback all")
+	if outcome := getProgress(failing).Outcome; outcome != OutcomeInterrupted || !getProgress(next).IsQueued {
+		t.Fatalf("site-3 is %s and site-4 has %+v, expected it to be queued after the failure", outcome,
+			getProgress(next))
+	}
+	if progress := s.waitForOutcome(next.Name, id); progress.Cause != CauseHalted ||
+		s.state.Sites[next.Name].Record.Seed != 0 {
+		t.Fatalf("site-4 has %+v, expected it to be halted before its seed", progress)
+	}
+}
+
+func TestRepeatedRolloutSharesTheConcurrencyOfTheFirst(t *testing.T) {
+	for concurrency := 1; concurrency <= 2; concurrency++ {
+		s := startRollout(t, 7, Rollout{WaveSizes: []int{1}, Concurrency: concurrency, SkipsUnreachable: true})
+		s.sites[1].setHidden(true)
+		s.waitUntilSeeding(3)
+		s.sites[1].setHidden(false)
+		s.onDecision = func(Decision) {
+			var active []string
+			for name, site := range s.state.Sites {
+				if operation := site.Record.Operation; operation != nil && operation.TaskIndex > 0 {
+					active = append(active, name)
+				}
+			}
+			if len(active) > concurrency {
+				t.Fatalf("the sites %q are past their preflight, expected at most %d", active, concurrency)
+			}
+		}
+		s.id = s.submitStep("run")
+		s.expectOutcomes(strings.Repeat("done,", 6) + "done")
+	}
+}

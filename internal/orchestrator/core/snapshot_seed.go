@@ -100,7 +100,7 @@ func (t *tick) runSnapshotSeed() {
 	case reason != "":
 		if operation.TaskStarted && link.State == replication.LinkBroken && link.SeedID == t.record.Seed &&
 			t.record.SeedEpoch == t.configuration.Epoch {
-			t.next.LastRecovery = fmt.Sprintf("seed %d was given up, because cluster %s could not follow it",
+			t.setLastRecovery("seed %d was given up, because cluster %s could not follow it",
 				link.SeedID, t.standby.Name)
 		}
 		if t.passesFirstInspection() {

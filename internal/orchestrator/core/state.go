@@ -10,6 +10,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -118,9 +119,19 @@ type Record struct {
 	// IsCancelled is true from the end of a cancel until the next attach, or a plan with other endpoints. A replica of
 	// v0.3.0 drops it; no entry's effect depends on it.
 	IsCancelled bool `json:"is_cancelled,omitempty"`
-	// LastRecovery describes the latest automatic action.
-	LastRecovery string     `json:"last_recovery,omitempty"`
-	Operation    *Operation `json:"operation,omitempty"`
+	// LastRecovery describes the latest automatic action since the last cancel. A replica of v0.3.0 drops its time; no
+	// entry's effect depends on that.
+	LastRecovery            string     `json:"last_recovery,omitempty"`
+	LastRecoveryUnixSeconds int64      `json:"last_recovery_unix_seconds,omitempty"`
+	Operation               *Operation `json:"operation,omitempty"`
+}
+
+// DescribeLastRecovery returns LastRecovery, with its time if that is known.
+func (r Record) DescribeLastRecovery() string {
+	if r.LastRecovery == "" || r.LastRecoveryUnixSeconds == 0 {
+		return r.LastRecovery
+	}
+	return fmt.Sprintf("%s (%s)", r.LastRecovery, time.Unix(r.LastRecoveryUnixSeconds, 0).UTC().Format(time.RFC3339))
 }
 
 // getAppliedEpoch returns an epoch that the keyspace has certainly reached.

@@ -17,7 +17,8 @@ const Unknown = "unknown"
 // SiteStatus is what is known about one site. The text and JSON of the status command,
 // the metrics and the dashboard only format it.
 type SiteStatus struct {
-	Name string `json:"name"`
+	Name   string     `json:"name"`
+	Health SiteHealth `json:"health"`
 	// Keyspace is 0 if it is unknown. It is a string in JSON, where a number keeps only 53 bits.
 	Keyspace kv.KeyspaceID `json:"keyspace,omitempty,string"`
 	// Primary, Epoch and Mode are the newest configuration that was decided or applied. If a newer one
@@ -48,7 +49,7 @@ type SiteStatus struct {
 	Rollback RollbackState `json:"rollback"`
 	// RollbackBlocked says why a rollback is delayed or unavailable.
 	RollbackBlocked string `json:"rollback_blocked,omitempty"`
-	// RollbackWarning names the failure that a rollback does not cover while the source is detached.
+	// RollbackWarning names the failure that would prevent a rollback.
 	RollbackWarning string  `json:"rollback_warning,omitempty"`
 	Alerts          []Alert `json:"alerts"`
 
@@ -99,7 +100,13 @@ type GroupStatus struct {
 	TargetClientCount int64 `json:"target_client_count"`
 	UnresponsiveCount int64 `json:"unresponsive_count"`
 	WatchCount        int64 `json:"watch_count"`
+	// A partial count is a lower bound, because a server that may have such clients does not answer.
+	IsSourceCountPartial bool `json:"is_source_count_partial,omitempty"`
+	IsTargetCountPartial bool `json:"is_target_count_partial,omitempty"`
 }
+
+// IsPartial reports whether the counts that cover both clusters are lower bounds.
+func (g GroupStatus) IsPartial() bool { return g.IsSourceCountPartial || g.IsTargetCountPartial }
 
 // GetClientCount returns the responsive clients on both clusters.
 func (g GroupStatus) GetClientCount() int64 { return g.SourceClientCount + g.TargetClientCount }
@@ -112,7 +119,9 @@ type OrchestratorView struct {
 	LogStall *LogStall
 	// FullDiskReplicas names the replicas that are known to have no space for their log.
 	FullDiskReplicas []string
-	ReplicaWait      ReplicaWait
+	// LacksLogSpace is true if the replicas that a log entry needs have used up their reserves too.
+	LacksLogSpace bool
+	ReplicaWait   ReplicaWait
 	// Orchestration is nil if the orchestrator did not answer or does not know the site.
 	Orchestration *Orchestration
 }
@@ -135,6 +144,8 @@ func (v OrchestratorView) describeOutage() string {
 		return "no orchestrator leader is reachable"
 	case v.LogStall != nil:
 		return v.LogStall.String()
+	case v.LacksLogSpace:
+		return "the orchestrator's disks have no space for a log entry"
 	}
 	return ""
 }
@@ -150,7 +161,9 @@ type Orchestration struct {
 	Watermark Watermark     `json:"watermark,omitzero"`
 	Running   *Progress     `json:"running,omitempty"`
 	Finished  *Progress     `json:"finished,omitempty"`
-	// BeforeRefusal is the latest step that was not refused, if Finished was.
+	// BeforePause is the latest step other than a pause or resume, if Finished is one of those.
+	BeforePause *Progress `json:"before_pause,omitempty"`
+	// BeforeRefusal is the latest such step that was not refused, if GetLastStep was.
 	BeforeRefusal *Progress `json:"before_refusal,omitempty"`
 }
 
@@ -160,12 +173,30 @@ func (o *Orchestration) describesClustersOf(site plan.Site) bool {
 	return o.Site.Source.Name == site.Source.Name && o.Site.Target.Name == site.Target.Name
 }
 
-// GetLastEffectiveStep returns the latest finished step that was not refused, or nil.
-func (o *Orchestration) GetLastEffectiveStep() *Progress {
-	if o.Finished != nil && o.Finished.Outcome == OutcomeRefused {
-		return o.BeforeRefusal
+// GetLastStep returns the latest finished step, or nil. A pause or resume hides no earlier outcome.
+func (o *Orchestration) GetLastStep() *Progress {
+	if o.Finished != nil && o.Finished.Step.isImmediate() {
+		return o.BeforePause
 	}
 	return o.Finished
+}
+
+// GetLastEffectiveStep is GetLastStep without the refused steps.
+func (o *Orchestration) GetLastEffectiveStep() *Progress {
+	last := o.GetLastStep()
+	if last != nil && last.Outcome == OutcomeRefused {
+		return o.BeforeRefusal
+	}
+	return last
+}
+
+func (s SiteState) findLastStep(includesRefused bool) *Progress {
+	for _, progress := range slices.Backward(s.History) {
+		if !progress.Step.isImmediate() && (includesRefused || progress.Outcome != OutcomeRefused) {
+			return &progress
+		}
+	}
+	return nil
 }
 
 // DescribeOrchestration returns the site's orchestration state. progress is the latest Output.Progress.
@@ -182,12 +213,12 @@ func (s SiteState) DescribeOrchestration(progress Progress) *Orchestration {
 	}
 	if len(s.History) > 0 {
 		orchestration.Finished = new(s.History[len(s.History)-1])
-	}
-	for _, progress := range slices.Backward(s.History) {
-		if orchestration.Finished.Outcome == OutcomeRefused && progress.Outcome != OutcomeRefused {
-			orchestration.BeforeRefusal = new(progress)
-			break
+		if orchestration.Finished.Step.isImmediate() {
+			orchestration.BeforePause = s.findLastStep(true)
 		}
+	}
+	if last := orchestration.GetLastStep(); last != nil && last.Outcome == OutcomeRefused {
+		orchestration.BeforeRefusal = s.findLastStep(false)
 	}
 	return orchestration
 }
@@ -270,7 +301,7 @@ func DescribeSite(
 		Link: Unknown, Seed: f.primary.getLink().SeedID, RetainedBytes: f.primary.latest.RetainedBytes,
 		Verified: f.isVerified(), WritesBlocked: f.applied.describeWriteBlock(), Alerts: f.listAlerts(),
 		Source: f.source.describeCluster(), Target: f.target.describeCluster(), EtcdHosts: f.listEtcdHosts(),
-		Gateways: f.describeGateways(), Instruction: f.findInstruction(),
+		Gateways: f.describeGateways(site.Gateways), Instruction: f.findInstruction(),
 		Orchestration: orchestrator.Orchestration, Next: f.suggestCommand(orchestrator.Orchestration),
 	}
 	if f.primary.getLink().IsRetaining() {
@@ -291,6 +322,9 @@ func DescribeSite(
 		status.Source.Problems = nil // Its nodes are expected to be down.
 	case f.isDetachedByPlan(), f.isDetached() && status.Rollback == RollbackAvailable:
 		status.RollbackWarning = f.describeAsyncRisk()
+	case status.Rollback == RollbackAvailable && len(orchestrator.FullDiskReplicas) > 0:
+		status.RollbackWarning = fmt.Sprintf("the disk of orchestrator replica %s is full, and a rollback needs a "+
+			"quorum with space or an unused reserve", formatList(orchestrator.FullDiskReplicas))
 	}
 	status.StepWarning = f.describeStepWarning()
 	if f.isDetached() && f.checkPrimary() == nil && f.checkReattach() != nil && status.Next != commandStatus {
@@ -301,15 +335,9 @@ func DescribeSite(
 		routes = f.standby.latest.Control.Routes
 	}
 	for _, group := range slices.Concat(site.ListGroups(), f.listUnplannedGroups()) {
-		source, target := f.source.sumClients(group), f.target.sumClients(group)
-		sourceCount, targetCount := f.countClients(group, status.EtcdHosts)
-		status.Groups = append(status.Groups, GroupStatus{
-			Route: routes.Get(group), Planned: slices.Contains(site.ListGroups(), group),
-			SourceClientCount: sourceCount, TargetClientCount: targetCount,
-			UnresponsiveCount: source.UnresponsiveCount + target.UnresponsiveCount,
-			WatchCount:        source.WatchCount + target.WatchCount,
-		})
+		status.Groups = append(status.Groups, f.describeGroup(group, routes.Get(group), status.EtcdHosts))
 	}
+	status.Health = f.assessHealth(&status)
 	return status
 }
 

@@ -18,10 +18,15 @@ var stepStates = []Figure{
 	{Label: "failed", Class: "bad"}, {Label: "skipped", Class: "warning"}, {Label: "not started"},
 }
 
+var healthFigures = map[core.HealthLevel]Figure{
+	core.HealthOK: {Label: "healthy", Class: "good"}, core.HealthWarning: {Label: "with warnings", Class: "warning"},
+	core.HealthAlert: {Label: "with alerts", Class: "bad"}, core.HealthOutage: {Label: "in an outage", Class: "bad"},
+}
+
 // getLatestStep returns the running step, or else the last one, or else the zero value.
 func getLatestStep(status *core.SiteStatus) core.Progress {
 	orchestration := cmp.Or(status.Orchestration, &core.Orchestration{})
-	return *cmp.Or(orchestration.Running, orchestration.Finished, &core.Progress{})
+	return *cmp.Or(orchestration.Running, orchestration.GetLastStep(), &core.Progress{})
 }
 
 // getStepState classifies the site's latest step. One that has stalled or been undone counts as failed.
@@ -31,35 +36,63 @@ func getStepState(status *core.SiteStatus) string {
 		outcome == string(core.OutcomeInterrupted) {
 		return "failed"
 	}
-	return outcome
+	return cmp.Or(outcome, "not started")
 }
 
+// getHealthClass treats a missing level as a problem.
+func getHealthClass(status *core.SiteStatus) string {
+	return cmp.Or(healthFigures[status.Health.Level].Class, "bad")
+}
+
+// getStepClass is green only for a healthy site.
 func getStepClass(status *core.SiteStatus) string {
 	state := getStepState(status)
+	if state == "done" && status.Health.Level != core.HealthOK {
+		return ""
+	}
 	if index := slices.IndexFunc(stepStates, func(figure Figure) bool { return figure.Label == state }); index >= 0 {
 		return stepStates[index].Class
 	}
 	return ""
 }
 
-// summarizeFleet counts the sites by the state of their latest step, and those with an alert.
-func summarizeFleet(sites []Site) (figures []Figure) {
-	const withAlerts = "with alerts"
-	counts := map[string]int{}
-	for _, site := range sites {
-		counts[getStepState(site.Status)]++
-		if len(site.Status.Alerts) > 0 {
-			counts[withAlerts]++
-		}
-	}
-	for _, figure := range append(slices.Clip(stepStates), Figure{Label: withAlerts, Class: "bad"}) {
-		figure.Value = strconv.Itoa(counts[figure.Label])
-		if counts[figure.Label] == 0 {
-			figure.Class = ""
-		}
-		figures = append(figures, figure)
+// summarizeHealth counts the sites by their health, worst first.
+func summarizeHealth(sites []Site) (figures []Figure) {
+	for _, level := range []core.HealthLevel{core.HealthOutage, core.HealthAlert, core.HealthWarning, core.HealthOK} {
+		figures = append(figures, countSites(sites, healthFigures[level],
+			func(status *core.SiteStatus) bool { return status.Health.Level == level }))
 	}
 	return figures
+}
+
+// summarizeSteps counts the sites by the state of their latest step, and those that are paused.
+func summarizeSteps(sites []Site) (figures []Figure) {
+	for _, figure := range stepStates {
+		hasState := func(status *core.SiteStatus) bool { return getStepState(status) == figure.Label }
+		if slices.ContainsFunc(sites, func(site Site) bool {
+			return hasState(site.Status) && getStepClass(site.Status) != figure.Class
+		}) {
+			figure.Class = ""
+		}
+		figures = append(figures, countSites(sites, figure, hasState))
+	}
+	return append(figures, countSites(sites, Figure{Label: "paused", Class: "warning"},
+		func(status *core.SiteStatus) bool { return status.Orchestration != nil && status.Orchestration.Paused }))
+}
+
+// countSites returns figure with the number of sites that match, and without a class if that is 0.
+func countSites(sites []Site, figure Figure, matches func(*core.SiteStatus) bool) Figure {
+	count := 0
+	for _, site := range sites {
+		if matches(site.Status) {
+			count++
+		}
+	}
+	figure.Value = strconv.Itoa(count)
+	if count == 0 {
+		figure.Class = ""
+	}
+	return figure
 }
 
 // sortFleet orders sites by wave, and then by name, with trailing numbers by value: site-2 precedes site-10.

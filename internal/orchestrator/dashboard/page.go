@@ -26,7 +26,8 @@ var (
 	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 		"formatDuration": FormatDuration, "formatCount": formatCount, "formatBytes": core.FormatBytes,
 		"getWritingSide": getWritingSide, "getLatestStep": getLatestStep, "getStepClass": getStepClass,
-		"summarizeFleet": summarizeFleet,
+		"getHealthClass": getHealthClass, "summarizeHealth": summarizeHealth, "summarizeSteps": summarizeSteps,
+		"markLowerBound": core.MarkLowerBound,
 	}).Parse(pageSource))
 
 	// securityPolicy lets the page use its own style and script, fetch itself, and do nothing else.

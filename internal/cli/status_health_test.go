@@ -1,0 +1,36 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
+)
+
+func TestStatusAndItsCheckFollowTheHealth(t *testing.T) {
+	for level, expected := range map[core.HealthLevel]int{
+		core.HealthOK: 0, core.HealthWarning: 0, core.HealthAlert: 1, core.HealthOutage: exitCodeOutage,
+	} {
+		report := statusReport{Sites: []core.SiteStatus{
+			{Health: core.SiteHealth{Level: level, Reason: "cause"}}, {Health: core.SiteHealth{Level: core.HealthOK}},
+		}}
+		var text strings.Builder
+		err, code := writeStatusText(&text, report), 0
+		if problem := report.checkHealth(); problem != nil {
+			code = classifyFailure(problem)
+		}
+		if err != nil || code != expected ||
+			strings.Contains(text.String(), string(level)+": cause") == (level == core.HealthOK) {
+			t.Errorf("%s has the exit code %d, expected %d, and the error %v and text\n%s", level, code, expected, err,
+				&text)
+		}
+	}
+}
+
+func TestPartialClientCountIsALowerBound(t *testing.T) {
+	var table strings.Builder
+	writeGroupTable(&table, core.SiteStatus{Groups: []core.GroupStatus{{WatchCount: 2, IsTargetCountPartial: true}}})
+	if !strings.Contains(table.String(), "\t0\t-\t-\t2+\t") {
+		t.Errorf("the table is %q, expected 0, two dashes and 2+", table.String())
+	}
+}
