@@ -45,7 +45,7 @@ func TestDashboardShowsAFleet(t *testing.T) {
 	b := startBrowser(t)
 	b.openPage("http://" + p.Plan.Orchestrators[0])
 	b.waitForText(".fleet", "1 done", "2 running", "3 queued", "0 failed", "1 skipped", "0 not started",
-		"0 with alerts", "0 in an outage", "0 paused")
+		"0 with alerts", "1 in an outage", "6 healthy", "0 paused")
 	for row, fragments := range map[int][]string{
 		2: {"site-1", "run: done"}, 3: {"site-2", "run: skipped"}, 5: {"site-4", "run: running, task 5 of 7"},
 		6: {"site-5", "run: queued"},
