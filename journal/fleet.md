@@ -24,7 +24,7 @@ By hand, with two followers of v0.2.0 and the new leader killed in wave 2: the t
 - A paused site stays queued while an earlier one runs. Otherwise it would start at the resume, after a failure in its wave.
 - Each queued site logged the end of each predecessor, because histories are bounded: 4,950 entries for 100 sites. A rollout now does so only for a skipped site, or when the history has grown.
   Doing that for the default too failed two tests that fill a history between two ticks, so the default still logs at once.
-- What remains: a start that was proposed just before another site's failure commits after it. A repeated command retries skipped sites outside the first command's bound.
+- A start that was proposed just before another site's failure commits after it, and a repeated command retried skipped sites outside the first one's bound. [Both are fixed](bugs/bug-rollout-exceeds-its-bounds.md).
 
 ## A hundred sites
 

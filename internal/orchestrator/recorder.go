@@ -64,7 +64,8 @@ func (s *server) recordClusters(ctx context.Context, site plan.Site, recorder *s
 			progress = *driver.progress.Load()
 		}
 		raft, view := s.node.GetState(), s.describeOwnLog()
-		view.HasLeader, view.Orchestration = raft.Leader != "" && !raft.Recovering, state.DescribeOrchestration(progress)
+		view.HasLeader = raft.Leader != "" && !raft.Recovering
+		view.Orchestration = state.DescribeOrchestration(progress)
 		status := core.DescribeSite(state.Site, state.Settings, observer.GetObservation(), view)
 		if running := status.Orchestration.Running; running != nil {
 			// Only the leader knows the activity within a task.

@@ -16,7 +16,11 @@ space that a recovery needs.
 A model tester of this fix filled the disks while no step ran, so no entry was overdue. A replica now also reports a full disk from its free
 space, and `status` asks every replica. `TestIdleDiskWithoutFreeSpaceIsFull` and `cli` `TestStatusNamesAnOrchestratorFollowerWithAFullDisk` show that.
 
-**Cost.** Beside the alert, rollback stays `available` until some entry is overdue. A silent replica delays `status` by 0.5 s. A dashboard names only its own replica's disk.
+The rollback then still read `available`. Calling it unavailable would have been false too: since the log has a reserve, that tester's script rolls back with all
+three disks full. So each replica reports whether its reserve is left. A full disk adds a warning to the rollback, which is `unavailable` once no quorum has
+space or a reserve (`TestFullOrchestratorDisksQualifyTheRollback`, `TestLogLacksSpaceWithoutAQuorumOfWritableReplicas`).
+
+**Cost.** A silent replica delays `status` by 0.5 s. A dashboard names only its own replica's disk.
 
 **Test.** `TestProposalIsPendingUntilAnEntryIsApplied` and `TestFailedSubmissionSaysWhetherItMayStillRun` in `internal/orchestrator`, and
 `TestStatusShowsThatTheOrchestratorCannotAct` in its `core`. No test in the repository fills a replica's disk, which needs root.

@@ -20,7 +20,8 @@ func (f *observedSite) describeGroup(group string, route replication.Route, host
 		return hasSilentGateway ||
 			f.capabilities.ServesClients && slices.ContainsFunc(cluster.views, NodeView.mayHideClients)
 	}
-	status.IsSourceCountPartial, status.IsTargetCountPartial = !f.isRetired() && isPartial(f.source), isPartial(f.target)
+	status.IsSourceCountPartial = !f.isRetired() && isPartial(f.source)
+	status.IsTargetCountPartial = isPartial(f.target)
 	return status
 }
 

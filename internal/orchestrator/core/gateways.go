@@ -75,8 +75,8 @@ func listGatewayProblems(gateways []GatewayStatus) (problems []string) {
 // checkGateways fails if a dedicated gateway serves no client, or keeps a healthy standby from sync mode, or if a
 // retired node has no gateway to forward to.
 func (f *observedSite) checkGateways() *refusal {
-	planned := f.site.Gateways
-	if all := f.site.ListAllGateways(); f.isRetired() && len(listGatewayProblems(f.describeGateways(all))) == len(all) &&
+	planned, all := f.site.Gateways, f.site.ListAllGateways()
+	if f.isRetired() && len(listGatewayProblems(f.describeGateways(all))) == len(all) &&
 		f.source.countNodes(func(status *replication.Status) bool { return status.Forwarding != nil }) > 0 {
 		planned = all
 	}

@@ -91,8 +91,9 @@ func TestQueuedSiteHasNothingToUndo(t *testing.T) {
 	s := startRollout(t, 2, Rollout{WaveSizes: []int{1}, Concurrency: 1})
 	s.waitUntilSeeding(0)
 	queued := s.sites[1]
-	view := OrchestratorView{HasLeader: true, Orchestration: s.state.Sites[queued.Name].DescribeOrchestration(Progress{})}
-	if status := DescribeSite(queued.Site, s.plan.Settings, queued.views, view); status.Rollback != RollbackUnnecessary {
+	status := DescribeSite(queued.Site, s.plan.Settings, queued.views,
+		OrchestratorView{HasLeader: true, Orchestration: s.state.Sites[queued.Name].DescribeOrchestration(Progress{})})
+	if status.Rollback != RollbackUnnecessary {
 		t.Fatalf("the rollback of a queued site is %s: %s", status.Rollback, status.RollbackBlocked)
 	}
 }

@@ -46,7 +46,8 @@ func TestPauseAndResumeKeepTheOutcomeOfARun(t *testing.T) {
 		var sites []Site
 		for _, history := range [][]core.Progress{failed, halted, nil} {
 			sites = append(sites, newSite(healthy, core.SiteState{
-				Paused: action == core.ActionPause, History: append(history, newHistory(action, core.OutcomeDone, "")...),
+				Paused:  action == core.ActionPause,
+				History: append(history, newHistory(action, core.OutcomeDone, "")...),
 			}))
 		}
 		expectFragments(t, sites, "[ 0 done]", "[bad 1 failed]", "[ 2 not started]", expected,
