@@ -5,7 +5,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      - {linters: [forbidigo], path: ^test/(crashfs|testsupport)/}
+      - {linters: [forbidigo], path: ^test/testsupport/}
   settings:
     lll: {line-length: 120, tab-width: 4}
     forbidigo:

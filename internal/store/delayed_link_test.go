@@ -60,6 +60,22 @@ func TestRepliesCarryConsecutiveExtraPages(t *testing.T) {
 	}
 }
 
+// A busy machine only slows the clock further.
+func TestKnownIssueLongRoundTripSlowsTheLeaseClock(t *testing.T) {
+	const oneWayDelay, window = time.Second, 4 * time.Second
+	s := startSite(t)
+	s.seed()
+	s.promote()
+	s.target.do(&kv.Request{Grant: &kv.GrantRequest{TTLSeconds: 600}})
+	s.link.gate.SetDelay(oneWayDelay)
+	time.Sleep(2 * oneWayDelay)
+	startTime, startClock := time.Now(), s.target.nodes[0].GetView().LeaseClock
+	time.Sleep(window)
+	advance := time.Duration(s.target.nodes[0].GetView().LeaseClock - startClock)
+	testsupport.ExpectFailure(t, "bug-slow-link-lease-clock", advance < time.Since(startTime)*85/100,
+		"the lease clock advanced by %v in %v", advance, window)
+}
+
 func TestLeaseClockKeepsTimeOverDelayedLink(t *testing.T) {
 	const window = 2 * time.Second
 	s := startSite(t)

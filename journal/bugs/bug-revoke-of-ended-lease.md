@@ -31,4 +31,4 @@ exactly those of a program that grants again after an expiry and later revokes, 
 **Tests.** `TestRevokeOfAnEndedLeaseNamesItsGrant`, `TestRevokeAfterUnresolvedGrantsEndsOnlyAnOwnLease` and `TestRevokeEndsALaterGrantWithoutALease` in `client`, and `TestRevokeByIDSparesAnotherClientsLaterLease` in `internal/store`.
 `TestRevokeByIDSparesTheSameClientsLaterLease` is expected to fail.
 
-**Now specified.** The manual states that `Client.Revoke` means the latest grant, and the test is `TestRevokeByIDEndsTheSameClientsLatestLease`.
+The manual states that `Client.Revoke` means the latest grant. For a while the test required that, and the README had no row; both are restored.

@@ -10,4 +10,10 @@ A larger tick was rejected, because every lease's deadline includes two.
 
 **Cost.** After a slow link is lost, the clock runs on for up to two round trips, at most 0.8 s. Above a round trip of about 1 s it is still slow.
 
-**Test.** `store` TestLeaseClockKeepsTimeOverDelayedLink.
+A later measurement added the delay to a running link, and sampled the clock for 24 s, once each. The cause of the stop was not traced.
+
+| Round trip | 0.8 s | 1.1 s | 1.4 s | 2 s | 3 s |
+|---|---|---|---|---|---|
+| The clock's rate in the last 9 s | 61% | 44% | 36% | 0 | 0 |
+
+**Tests.** `store` TestLeaseClockKeepsTimeOverDelayedLink. TestKnownIssueLongRoundTripSlowsTheLeaseClock is an expected failure.

@@ -24,3 +24,5 @@ Each stock client now also sends about four grants a second, and the audit holds
 A model tester of the clients restarted the gateways after `retire`, and 1 or 2 of 16 clients got their next event 14 to 55 s late.
 The package reopens a stream on a random host, and its delay grows to 30 s with each one that is gone. No running server takes part in
 those attempts. The manual now gives a constant `watchBackoff`.
+
+`TestKnownIssueStoppedHostsFailADefaultNpmClient` is an expected failure. With five of seven hosts stopped, 84 of 100 new clients failed a read, and 94 had no watch after 2 s.

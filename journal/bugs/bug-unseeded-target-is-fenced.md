@@ -12,7 +12,7 @@ Requiring a keyspace id that equals the instance was rejected: a backup that the
 
 **Cost.** The record has a new field, [`original_source`](bug-reseeded-source-not-fenced.md).
 
-**Test.** `core` TestOnlyTheOriginalSourceIsFencedByItsInstance and `replication` TestAnyLaterEpochFencesAnEarlierPrimary.
+**Test.** `core` TestClusterThatNoSeedHasReachedIsNotFencedInItsNextUse and `replication` TestAnyLaterEpochFencesAnEarlierPrimary.
 
 **A related case that is intended.** `init --endpoints` on an emptied source, between the opening of its seed and the first message, makes a second keyspace at the site's addresses.
 On real processes the bridges fenced it, and the site reattached the source once it had been emptied again. Meanwhile a new client of both clusters failed with the keyspace mismatch. `init` with the plan was refused.

@@ -3,12 +3,15 @@
 package compatibility
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/zorvanne/cutover/internal/harness/testbed"
 	"github.com/zorvanne/cutover/test/testsite"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
@@ -30,4 +33,21 @@ func TestEtcd3ThroughMigration(t *testing.T) {
 	if !slices.Contains(node.getOutput(), "done") {
 		t.Fatal(node.checkRunning())
 	}
+}
+
+// The client has the hosts of TestEtcd3ThroughMigration after its last step, but none of that test's settings.
+func TestKnownIssueStoppedHostsFailADefaultNpmClient(t *testing.T) {
+	t.Parallel()
+	s := startSite(t)
+	stopped, release, err := testbed.ReserveAddresses(len(s.Source.Endpoints))
+	testsupport.RequireNoError(t, err)
+	t.Cleanup(release)
+	arguments := []string{"testdata/etcd3_stopped_hosts.js", testsite.FindTool(t, "etcd3/node_modules")}
+	node := startProgram(t, "node", slices.Concat(arguments, stopped, s.ListGateways())...)
+	node.waitForLines(t, 2)
+	var failedReadCount, missingWatchCount int
+	_, err = fmt.Sscan(strings.Join(node.getOutput(), " "), &failedReadCount, &missingWatchCount)
+	testsupport.RequireNoError(t, err)
+	testsupport.ExpectFailure(t, "bug-stock-client-timers", failedReadCount+missingWatchCount > 0,
+		"%d reads failed, and %d watches were not created within 2 s", failedReadCount, missingWatchCount)
 }

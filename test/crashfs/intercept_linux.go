@@ -43,10 +43,13 @@ func RunIsolated(t *testing.T, body func()) {
 	child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$", "-test.v", "-test.timeout=3m")
 	child.Env = append(os.Environ(), isolatedVariable+"="+t.Name())
 	output, err := child.CombinedOutput()
-	if err != nil {
+	switch {
+	case err != nil:
 		t.Fatalf("child process: %v\n%s", err, output)
-	} else if bytes.Contains(output, []byte("--- SKIP")) {
-		t.Skipf("%s", output)
+	case bytes.Contains(output, []byte("--- SKIP")):
+		testsupport.SkipUnsupported(t, "the child process skipped a test:\n%s", output)
+	case !bytes.Contains(output, []byte("--- PASS: "+t.Name()+" ")):
+		t.Fatalf("the child process did not run the test:\n%s", output)
 	}
 }
 

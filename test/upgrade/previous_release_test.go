@@ -48,8 +48,8 @@ func runProgram(t *testing.T, directory, program string, arguments ...string) st
 }
 
 func buildPreviousRelease(t *testing.T, release previousRelease) string {
-	if runProgram(t, ".", "git", "rev-parse", "--is-shallow-repository") == "true" {
-		t.Skip("a shallow clone lacks commit " + release.commit) //nolint:forbidigo // A CI clone may be shallow.
+	if exec.CommandContext(t.Context(), "git", "cat-file", "-e", release.commit+"^{commit}").Run() != nil {
+		testsupport.SkipUnsupported(t, "this checkout lacks commit %s; run git fetch --unshallow", release.commit)
 	}
 	directory := t.TempDir()
 	runProgram(t, "../..", "git", "archive", "--output", filepath.Join(directory, "source.tar"), release.commit)

@@ -98,15 +98,19 @@ func requireWaits(t *testing.T, sessions []*busySession, kind Kind, limit time.D
 }
 
 func TestBusySessionKeepsItsCreditAmongQuietOnes(t *testing.T) {
+	runLoad := func(roundTrip time.Duration, busyCount int, writesPerSecond, readsPerSecond int64) {
+		c := creditSimulation{
+			quietCount: 200_000, tokensPerStep: 1000, roundDuration: 20 * time.Millisecond, roundTrip: roundTrip,
+		}
+		busy := c.addSessions(busyCount, writesPerSecond, readsPerSecond)
+		c.runFor(4 * time.Second)
+		requireWaits(t, busy, WriteKind, time.Second)
+		requireWaits(t, busy, ReadKind, time.Second)
+	}
 	for _, roundTrip := range []time.Duration{time.Millisecond, 120 * time.Millisecond} {
 		for _, busyCount := range []int{1, 200} {
-			c := creditSimulation{
-				quietCount: 200_000, tokensPerStep: 1000, roundDuration: 20 * time.Millisecond, roundTrip: roundTrip,
-			}
-			busy := c.addSessions(busyCount, 200, 500)
-			c.runFor(4 * time.Second)
-			requireWaits(t, busy, WriteKind, time.Second)
-			requireWaits(t, busy, ReadKind, time.Second)
+			runLoad(roundTrip, busyCount, 100, 200)
+			runLoad(roundTrip, busyCount, 200, 500)
 		}
 	}
 }

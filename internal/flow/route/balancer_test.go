@@ -73,15 +73,30 @@ func TestClientLeavesAnIsolatedNodeBehindOneAddress(t *testing.T) {
 }
 
 func TestOutageOfTheNodesLimitsDialsOfALoadBalancer(t *testing.T) {
-	const outage, maxDialCount = 30 * time.Second, 12
-	for seed := range uint64(modelSeedCount) {
-		m := newSiteModel(t, seed, 3)
-		m.notice.SessionCount, m.selectBackend = 8000, func() string { return "g:0" }
-		m.startClient([]string{balancerAddress})
-		m.runFor(2 * time.Second)
-		m.clusters[0].isDown = true
-		m.runFor(outage)
-		m.requireTrue(m.gatewayDialCount <= maxDialCount, "%d dials of gateways in %v, expected at most %d",
-			m.gatewayDialCount, outage, maxDialCount)
+	const outage = 30 * time.Second
+	for name, test := range map[string]struct {
+		isBehindNAT, isBalancerListed      bool
+		maxBalancerDialCount, maxDialCount int
+	}{
+		// A listed gateway answers, which ends the redials of the load balancer. In the other cases they back off.
+		"reachable gateways":   {false, false, 2, 12},
+		"unreachable gateways": {true, false, 8, 14},
+		"listed load balancer": {false, true, 8, 8},
+	} {
+		for seed := range uint64(modelSeedCount) {
+			m, balancerDialCount := newSiteModel(t, seed, 3), 0
+			if test.isBalancerListed {
+				m.publishGateways(balancerAddress)
+			}
+			m.isBehindNAT, m.notice.SessionCount = test.isBehindNAT, 8000
+			m.selectBackend = func() string { balancerDialCount++; return "g:0" }
+			m.startClient([]string{balancerAddress})
+			m.runFor(2 * time.Second)
+			m.clusters[0].isDown = true
+			m.runFor(outage)
+			m.requireTrue(balancerDialCount <= test.maxBalancerDialCount && m.gatewayDialCount <= test.maxDialCount,
+				"%s: %d dials of the load balancer and %d of all gateways in %v, expected at most %d and %d", name,
+				balancerDialCount, m.gatewayDialCount, outage, test.maxBalancerDialCount, test.maxDialCount)
+		}
 	}
 }

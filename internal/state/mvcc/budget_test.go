@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/zorvanne/cutover/kv"
 )
@@ -112,6 +113,32 @@ func TestInferredOperationIsSmall(t *testing.T) {
 	}}})
 	if size := (&kv.Request{Op: *store.InferOperation(events)}).GetSize(); size > 1000 {
 		t.Fatalf("the operation for %d events has %d bytes", len(events), size)
+	}
+}
+
+// BenchmarkWriteAtTheScanLimit times the slowest known write that kv.MaxWriteScanCount admits, and fails above 2 s. Its
+// ranges sort keys that lie among old deletes, and so miss the CPU's cache.
+func BenchmarkWriteAtTheScanLimit(b *testing.B) {
+	const recordCount, stride = 1_600_000, 32
+	store := New()
+	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(recordCount) {
+		executeOp(b, store, kv.Op{Put: &kv.PutRequest{Key: formatWideKey(index), Value: make([]byte, 100)}})
+	}
+	for index := 0; index < recordCount; index += stride {
+		keys := kv.KeyRange{Key: formatWideKey(index + 1), End: formatWideKey(index + stride)}
+		executeOp(b, store, kv.Op{Delete: &kv.DeleteRequest{Keys: keys}})
+	}
+	ops := []kv.Op{{Put: &kv.PutRequest{Key: []byte("/other")}}}
+	for range kv.MaxWriteScanCount/(recordCount/stride) - 1 {
+		ops = append(ops, kv.Op{Range: &kv.RangeRequest{Keys: allKeys, SortBy: kv.FieldValue, Limit: 1}})
+	}
+	for b.Loop() {
+		_, _, err := store.Execute(&kv.Op{Txn: &kv.TxnRequest{Then: ops}},
+			Environment{MaxScanCount: kv.MaxWriteScanCount, ChargesAllWork: true})
+		requireError(b, err, nil)
+	}
+	if duration := b.Elapsed() / time.Duration(b.N); duration > 2*time.Second {
+		b.Errorf("the write took %v, expected at most 2 s", duration)
 	}
 }
 

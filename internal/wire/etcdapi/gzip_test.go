@@ -89,6 +89,31 @@ func TestGzipRequestIsChargedAtItsDecompressedSize(t *testing.T) {
 	f.waitUntilUnused()
 }
 
+// The server may refuse the calls, or evict their client.
+func TestConcurrentGzipRequestsHoldAtMostThePool(t *testing.T) {
+	t.Parallel()
+	service := &holdingService{release: make(chan struct{})}
+	f := serveWithBudget(t, service)
+	client := pb.NewKVClient(connectWithGzip(t, f.Endpoints()[0]))
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	results := make(chan error, poolBytes/len(largeValue))
+	for range cap(results) {
+		go func() {
+			_, err := client.Put(ctx, &pb.PutRequest{Key: []byte("k"), Value: []byte(largeValue)})
+			results <- err
+		}()
+	}
+	if err := <-results; status.Code(err) != codes.Unavailable {
+		requireError(t, err, rpctypes.ErrGRPCRequestTooManyRequests)
+	}
+	if heldCount := service.heldCount.Load(); heldCount >= int64(cap(results)) {
+		t.Errorf("the service holds %d calls, expected fewer than the %d that fill the pool", heldCount, cap(results))
+	}
+	cancel()
+	f.waitUntilUnused()
+}
+
 // A keepalive is longer with gzip than without.
 func TestGzipStreamAccumulatesNoCharge(t *testing.T) {
 	t.Parallel()

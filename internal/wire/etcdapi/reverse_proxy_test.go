@@ -16,16 +16,19 @@ import (
 // The proxy passes on a reset that precedes its first read of the request, so one attempt may not show the issue.
 func TestKnownIssueGoReverseProxyHidesTheEndOfAStream(t *testing.T) {
 	t.Parallel()
+	if isResetHidden(t, false, testTimeout) {
+		t.Fatal("without a proxy, the client has not seen the end of its stream")
+	}
 	isHidden := false
 	for attempt := 0; attempt < 20 && !isHidden; attempt++ {
-		isHidden = isResetHiddenByProxy(t)
+		isHidden = isResetHidden(t, true, 2*time.Second)
 	}
 	testsupport.ExpectFailure(t, "shared-connections", isHidden, "the client has not seen the end of its stream")
 }
 
-// isResetHiddenByProxy uses net/http's server, which resets a stream as this project's does when its client has stopped
+// isResetHidden uses net/http's server, which resets a stream as this project's does when its client has stopped
 // reading.
-func isResetHiddenByProxy(t *testing.T) bool {
+func isResetHidden(t *testing.T, usesProxy bool, timeout time.Duration) bool {
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
 	startServer := func(handler http.Handler) *url.URL {
@@ -47,12 +50,16 @@ func isResetHiddenByProxy(t *testing.T) bool {
 		time.Sleep(50 * time.Millisecond)
 		panic(http.ErrAbortHandler)
 	}
-	proxy := httputil.NewSingleHostReverseProxy(startServer(http.HandlerFunc(resetStream)))
-	proxy.Transport, proxy.FlushInterval = newTransport(), -1
+	address := startServer(http.HandlerFunc(resetStream))
+	if usesProxy {
+		proxy := httputil.NewSingleHostReverseProxy(address)
+		proxy.Transport, proxy.FlushInterval = newTransport(), -1
+		address = startServer(proxy)
+	}
 
 	// As in a watch stream, the request stays open and idle.
 	body, bodyWriter := io.Pipe()
-	request, err := http.NewRequestWithContext(context.Background(), http.MethodPost, startServer(proxy).String(), body)
+	request, err := http.NewRequestWithContext(context.Background(), http.MethodPost, address.String(), body)
 	testsupport.RequireNoError(t, err)
 	response, err := newTransport().RoundTrip(request)
 	close(hasHeader)
@@ -67,7 +74,7 @@ func isResetHiddenByProxy(t *testing.T) bool {
 	select {
 	case <-ended:
 		return false
-	case <-time.After(2 * time.Second):
+	case <-time.After(timeout):
 		return true
 	}
 }

@@ -4,6 +4,5 @@
 // A script takes the path of the binary. It exits with 0 if the promise held, 1 if the issue showed, and 2 if its setup
 // failed. Its header has the trigger, which CONTROL=1 omits. Delete a script once its fix has a regression test.
 //
-// The tests need the build tag knownissues, root, 10 idle cores, up to 14 GiB, and .ci/install-script-tools. They take
-// about an hour, and some triggers depend on the machine's speed, so CI omits them.
+// The tests need the build tag knownissues, root, Python and iproute2, and take half a minute each.
 package scripts

@@ -5,7 +5,6 @@ package scripts
 import (
 	"context"
 	"errors"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -36,7 +35,6 @@ func TestScripts(t *testing.T) {
 			defer cancel()
 			command := exec.CommandContext(ctx, path, binary)
 			command.Dir, command.SysProcAttr = root, &syscall.SysProcAttr{Setpgid: true}
-			command.Env = append(os.Environ(), "ETCD_RELEASES="+filepath.Join(root, "bin/etcd-releases"))
 			command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
 			output, err := command.CombinedOutput()
 			exit, hasExited := errors.AsType[*exec.ExitError](err)
