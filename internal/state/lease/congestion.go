@@ -88,7 +88,9 @@ func (t *Table) updateDeferral() {
 	var groups []replication.LeaseGroup
 	leaseCount := 0
 	for id, g := range t.groups {
-		if g.congestion.isDeferred(t.clock) {
+		// The deferral lasts until the leases that became overdue in it are renewed or have ended.
+		_, hasOverdueLease := t.findFirstExpired(g, min(t.clock, g.congestion.lastLate+g.congestion.duration))
+		if g.congestion.isDeferred(t.clock) || g.congestion.duration > 0 && hasOverdueLease {
 			groups, leaseCount = append(groups, id), leaseCount+g.byDeadline.Len()
 		}
 	}
