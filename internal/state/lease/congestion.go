@@ -88,9 +88,7 @@ func (t *Table) updateDeferral() {
 	var groups []replication.LeaseGroup
 	leaseCount := 0
 	for id, g := range t.groups {
-		// The deferral lasts until the leases that became overdue in it are renewed or have ended.
-		_, hasOverdueLease := t.findFirstExpired(g, min(t.clock, g.congestion.lastLate+g.congestion.duration))
-		if g.congestion.isDeferred(t.clock) || g.congestion.duration > 0 && hasOverdueLease {
+		if g.congestion.isDeferred(t.clock) {
 			groups, leaseCount = append(groups, id), leaseCount+g.byDeadline.Len()
 		}
 	}
