@@ -67,7 +67,16 @@ Other requests do not move: with a short stall timeout for them, [a burst of wri
 ## Still open
 
 The store cannot tell a delayed renewal from a crash. A lease expires if none arrives for 25 s past its deadline, or if the group's other renewals are punctual again first.
-Keeping every lease whose deadline passed during a deferral was not built: one second of lateness, as in a failover, would then add 25 s to a dead holder's lock.
+
+Keeping every lease whose deadline passed during a deferral was built, as "Keep a deferral until its overdue leases are renewed or have ended", and reverted. It needs no new apply rule, and `deferral-ends-before-late-renewal` then holds.
+But a dead lease keeps the whole group deferred. 500 clients with a TTL of 10 s and a mean lifetime of 120 s, of which a tenth paused once for 2 s, on three busy cores with seeds 1 and 2:
+
+| Build | Longest delay of an expiry, s | Lost leases |
+|---|---|---|
+| Without it | 1.4, 0.5 | 0, 0 |
+| With it | **25.2, 25.3** | 0, 0 |
+
+`split-ownership.yaml` at scale 0.02 showed no difference (0.8 and 0.9 s). So a lease of a holder that is silent for twice its TTL would be saved, and every ordinary pause would delay the group's failovers by 25 s. Any shorter bound only moves the case.
 
 ## Cost
 
