@@ -23,6 +23,11 @@ import (
 	"github.com/zorvanne/cutover/internal/plan/certs"
 )
 
+// generatorRuntimeSetting keeps a collection from stopping a generator for tens of seconds. To shrink the stack of a
+// goroutine that waits for a mutex, Go 1.26 visits all later waiters, and in an overload over 10,000 wait for the
+// history's. See journal/bugs/bug-generator-loses-stock-leases.md.
+const generatorRuntimeSetting = "GODEBUG=gcshrinkstackoff=1"
+
 // generatorPool holds the generators of all sites, which are all local or all remote.
 type generatorPool struct {
 	controllers workload.Controllers
@@ -99,7 +104,8 @@ func (r *run) startLocalGenerators(shares []workload.Share) error {
 		}
 		replies, replyWriter := io.Pipe()
 		child, err := testbed.StartChild(r.options.Binary, arguments,
-			filepath.Join(logDirectory, name+".log"), func(output io.Reader) { _, _ = io.Copy(replyWriter, output) })
+			filepath.Join(logDirectory, name+".log"), func(output io.Reader) { _, _ = io.Copy(replyWriter, output) },
+			generatorRuntimeSetting)
 		if err != nil {
 			return err
 		}

@@ -209,10 +209,10 @@ func (r *run) runLoad(ctx context.Context) error {
 	for _, step := range r.manifest.Steps {
 		r.stepResources = append(r.stepResources, resources.summarize(step.Start, step.End))
 	}
-	lateness, err := r.generators.controllers.StopLoad(ctx)
+	lateness, maxInOverloads, err := r.generators.controllers.StopLoad(ctx)
 	r.report.GeneratorLateness = Lateness{
 		P50MS: float64(lateness.ValueAtQuantile(50)) / 1000, P99MS: float64(lateness.ValueAtQuantile(99)) / 1000,
-		MaxMS: float64(lateness.Max()) / 1000,
+		MaxMS: float64(lateness.Max()) / 1000, MaxInOverloadsMS: float64(maxInOverloads.Microseconds()) / 1000,
 	}
 	return err
 }

@@ -66,6 +66,9 @@ type Lateness struct {
 	P50MS float64 `json:"p50_ms"`
 	P99MS float64 `json:"p99_ms"`
 	MaxMS float64 `json:"max_ms"`
+	// MaxInOverloadsMS covers the requests of overloads, which the other fields omit. If it reaches seconds, the
+	// generators have delayed their own clients' renewals too.
+	MaxInOverloadsMS float64 `json:"max_in_overloads_ms,omitempty"`
 }
 
 // RoleUsage is the resource usage of all processes of one role, across restarts.
@@ -142,6 +145,9 @@ func (r *Report) WriteSummary(output io.Writer) error {
 	r.writeMirrorFigures(table)
 	fmt.Fprintf(table, "\ngenerator lateness p99 %.1f ms, max %.1f ms; %d leader changes; %d compactions\n",
 		r.GeneratorLateness.P99MS, r.GeneratorLateness.MaxMS, r.LeaderChangeCount, r.CompactionCount)
+	if lateness := r.GeneratorLateness.MaxInOverloadsMS; lateness > 0 {
+		fmt.Fprintf(table, "generator lateness in overloads: max %.1f ms\n", lateness)
+	}
 	if r.ComparedRevisionCount > 0 {
 		fmt.Fprintf(table, "%d revisions are equal on both clusters\n", r.ComparedRevisionCount)
 	}

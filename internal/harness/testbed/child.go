@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -26,15 +27,16 @@ type Child struct {
 }
 
 // StartChild starts binary with its standard error appended to logPath.
-// readOutput must read the standard output to its end.
-func StartChild(binary string, arguments []string, logPath string, readOutput func(io.Reader)) (*Child, error) {
+// readOutput must read the standard output to its end. This process's environment overrides variables.
+func StartChild(binary string, arguments []string, logPath string, readOutput func(io.Reader), variables ...string,
+) (*Child, error) {
 	log, err := openLog(logPath)
 	if err != nil {
 		return nil, err
 	}
 	defer log.Close()
 	command := exec.Command(binary, arguments...)
-	command.Stderr, command.Env = log, getEnvironment()
+	command.Stderr, command.Env = log, slices.Concat(variables, getEnvironment())
 	// SIGKILL also ends a stopped child. The process group keeps a terminal's SIGINT for the parent.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	child := &Child{command: command, logPath: logPath, exited: make(chan struct{})}

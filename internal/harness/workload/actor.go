@@ -137,6 +137,9 @@ func (a *actor) recordCall(
 	}
 	call.Client = a.id
 	id := a.writer.Invoke(call)
+	if !call.Scheduled.IsZero() && a.overload.isExcused(start) {
+		raiseMaximum(&a.counters.maxOverloadLateness, time.Since(start))
+	}
 	var reply history.Reply
 	// An arrival counts from its scheduled time even if its client is still connecting.
 	err := context.Canceled

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 	"golang.org/x/sync/errgroup"
@@ -183,14 +184,17 @@ func (controllers Controllers) CountBypass(ctx context.Context) (GatewayBypass, 
 }
 
 // StopLoad ends the arrivals, waits for outstanding requests, and returns how
-// many microseconds after their scheduled times the arrivals were sent.
-func (controllers Controllers) StopLoad(ctx context.Context) (*hdrhistogram.Histogram, error) {
+// many microseconds after their scheduled times the arrivals were sent. Those of an overload count only in
+// maxInOverloads.
+func (controllers Controllers) StopLoad(ctx context.Context,
+) (_ *hdrhistogram.Histogram, maxInOverloads time.Duration, _ error) {
 	replies, err := controllers.broadcast(ctx, command{Verb: verbStopLoad})
 	lateness := NewLatenessHistogram()
 	for _, answer := range replies {
 		lateness.Merge(hdrhistogram.Import(answer.Lateness))
+		maxInOverloads = max(maxInOverloads, answer.MaxOverloadLateness)
 	}
-	return lateness, err
+	return lateness, maxInOverloads, err
 }
 
 // DrainWatches ends each watch once it has delivered every event up to through.

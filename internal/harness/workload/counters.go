@@ -30,6 +30,8 @@ func (p *Progress) Add(other Progress) {
 type counters struct {
 	writeCount, readCount, eventCount atomic.Int64
 	maxWriteLatency, maxLateness      atomic.Int64
+	// maxOverloadLateness covers the whole run, and includes the wait for the history's writer.
+	maxOverloadLateness atomic.Int64
 }
 
 func raiseMaximum(maximum *atomic.Int64, value time.Duration) {

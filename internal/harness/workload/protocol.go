@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
@@ -53,14 +54,15 @@ type command struct {
 }
 
 type reply struct {
-	Error          string                 `json:",omitempty"`
-	Progress       Progress               `json:",omitzero"`
-	Host           hoststat.Counters      `json:",omitzero"`
-	MisplacedCount int                    `json:",omitempty"`
-	Bypass         GatewayBypass          `json:",omitzero"`
-	Lateness       *hdrhistogram.Snapshot `json:",omitempty"`
-	HistoryName    string                 `json:",omitempty"`
-	HistoryData    []byte                 `json:",omitempty"`
+	Error               string                 `json:",omitempty"`
+	Progress            Progress               `json:",omitzero"`
+	Host                hoststat.Counters      `json:",omitzero"`
+	MisplacedCount      int                    `json:",omitempty"`
+	Bypass              GatewayBypass          `json:",omitzero"`
+	Lateness            *hdrhistogram.Snapshot `json:",omitempty"`
+	MaxOverloadLateness time.Duration          `json:",omitempty"`
+	HistoryName         string                 `json:",omitempty"`
+	HistoryData         []byte                 `json:",omitempty"`
 }
 
 // Serve runs one shard on the commands of a Controller, with its history file in
@@ -145,6 +147,7 @@ func (s *server) execute(ctx context.Context, next *command, answer *reply) (err
 	case verbStopLoad:
 		s.shard.stopLoad()
 		answer.Lateness = s.shard.lateness.exportHistogram()
+		answer.MaxOverloadLateness = time.Duration(s.shard.counters.maxOverloadLateness.Load())
 	case verbDrainWatches:
 		s.shard.drainWatches(next.Revision)
 	case verbClose:
