@@ -222,6 +222,7 @@ func (k *call) sendAttempt(ctx context.Context, s *session, now time.Time) (_ *k
 	defer c.endAttempt(s, endedAt)
 	c.router.HandleInputLag(socket.GetInputLag())
 	c.router.ReleaseSession(endedAt, s.id, now)
+	k.recordAttempt(ctx, endedAt, endedAt.Sub(now), err)
 	if err == nil {
 		c.router.HandleReply(endedAt, s.id, now)
 		c.minRevision = max(c.minRevision, response.Revision)

@@ -65,6 +65,8 @@ type Client struct {
 
 	writer  writer
 	windows [windowCount]creditWindow
+	// onCreditReturn is handleCreditReturn, whose method value would cost each call an allocation.
+	onCreditReturn func()
 
 	watches     map[*Watch]struct{}
 	lastWatchID kv.WatchID
@@ -117,6 +119,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		leases:   map[kv.LeaseID]*Lease{},
 	}
 	c.open, c.releaseMonitor = c.config.dialNode, socket.MonitorInput()
+	c.onCreditReturn = c.handleCreditReturn
 
 	var err error
 	c.mutex.Lock()

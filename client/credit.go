@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -13,6 +15,9 @@ import (
 // without a timer, so a backlog costs neither side anything. The client's mutex guards it.
 type creditWindow struct {
 	activeCount int
+	// lastCredit applies while there is no session, whose successor would otherwise get the whole backlog at once.
+	lastCredit   int
+	timeoutLimit route.TimeoutLimit
 	// waiters holds a channel for each waiting call, which its admission closes.
 	waiters route.Waiters[chan struct{}]
 }
@@ -38,6 +43,8 @@ func selectWindow(request *kv.Request, isWrite bool) int {
 
 // acquireCredit releases the mutex while it waits. Close ends the active calls, which admits the waiting ones.
 func (c *Client) acquireCredit(ctx context.Context, w *creditWindow) (hasWaited bool, _ error) {
+	// The timeoutLimit may have ended.
+	c.admitWaiters(w)
 	if w.activeCount == 0 || w.waiters.GetCount() == 0 && w.activeCount < c.getCredit(time.Now(), w) {
 		w.activeCount++
 		return false, nil
@@ -61,8 +68,37 @@ func (c *Client) acquireCredit(ctx context.Context, w *creditWindow) (hasWaited 
 	}
 }
 
+// getCredit counts a request that has timed out until its node has ended it. It is still in the queues of the path, and
+// each replacement would lengthen those. See journal/bugs/bug-timeouts-bypass-credit.md.
 func (c *Client) getCredit(now time.Time, w *creditWindow) int {
-	return c.router.GetCredit(now, w == &c.windows[writeWindow])
+	credit, id := c.router.GetCredit(now, w == &c.windows[writeWindow])
+	if s := c.findSession(id); s != nil && s.connection != nil {
+		w.lastCredit = max(credit-s.connection.CountCancelledCalls(c.onCreditReturn), 1)
+	}
+	return w.timeoutLimit.LimitCredit(now, cmp.Or(w.lastCredit, kv.MaxCredit))
+}
+
+func (c *Client) handleCreditReturn() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.admitAllWaiters()
+}
+
+func (c *Client) admitAllWaiters() {
+	for index := range c.windows {
+		c.admitWaiters(&c.windows[index])
+	}
+}
+
+// recordAttempt follows an attempt that took latency, and whose error is err.
+func (k *call) recordAttempt(ctx context.Context, endedAt time.Time, latency time.Duration, err error) {
+	switch w := &k.client.windows[k.window]; {
+	case k.request.Renew != nil:
+	case err == nil:
+		w.timeoutLimit.RecordReply(latency, k.request.Timeout)
+	case errors.Is(ctx.Err(), context.DeadlineExceeded):
+		w.timeoutLimit.RecordTimeout(endedAt, w.activeCount)
+	}
 }
 
 func (c *Client) releaseCredit(w *creditWindow) {

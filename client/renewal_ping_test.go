@@ -47,6 +47,7 @@ func (c *heartbeatConnection) DoUntil(
 }
 
 func (*heartbeatConnection) GetArrivals() (_, _ time.Time, _ time.Duration) { return }
+func (*heartbeatConnection) CountCancelledCalls(func()) int                 { return 0 }
 func (*heartbeatConnection) HasUnreadData() bool                            { return false }
 func (*heartbeatConnection) GetLastPong() time.Time                         { return time.Time{} }
 func (*heartbeatConnection) Send(*kv.SessionMessage) error                  { return nil }

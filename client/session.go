@@ -322,9 +322,7 @@ func (c *Client) receiveUpdates(ctx context.Context, s *session, resume func()) 
 		}
 		if update.Flow != nil {
 			c.router.HandleFlow(s.id, *update.Flow)
-			for index := range c.windows {
-				c.admitWaiters(&c.windows[index])
-			}
+			c.admitAllWaiters()
 		}
 		if update.Notice != nil {
 			if err := c.checkNotice(s, *update.Notice); err != nil {

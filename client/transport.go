@@ -17,6 +17,9 @@ type connection interface {
 	kv.Session
 	// DoUntil executes request. It returns context.Canceled if cancelled is closed first.
 	DoUntil(ctx context.Context, cancelled <-chan struct{}, request *kv.Request) (*kv.Response, error)
+	// CountCancelledCalls returns the requests, except renewals, that DoUntil has given up and the node has not ended.
+	// If there are any, a new goroutine calls onEnd once none is left.
+	CountCancelledCalls(onEnd func()) int
 	// GetArrivals returns the arguments of route.Router.HandleArrivals.
 	GetArrivals() (dataAt, replyFragmentAt time.Time, transferDuration time.Duration)
 	// HasUnreadData reports whether bytes have arrived that GetArrivals does not include yet. It makes a system call.

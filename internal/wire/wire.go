@@ -46,6 +46,11 @@ func (c *Connection) DoUntil(
 	return callMethod[kv.Response](ctx, cancelled, c.client, method, request)
 }
 
+// CountCancelledCalls is mux.Client.CountCancelledCalls.
+func (c *Connection) CountCancelledCalls(onEnd func()) int {
+	return c.client.CountCancelledCalls(onEnd)
+}
+
 // Send queues message, and blocks only while the node has 4 MiB of messages to apply.
 // If the node refuses a message, the connection ends and Receive returns that error.
 func (c *Connection) Send(message *kv.SessionMessage) error { return c.client.Send(message) }

@@ -1,6 +1,7 @@
 package overload
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ type client struct {
 	// unrouted holds the requests that have credit but no session.
 	unrouted    []*request
 	activeCount int
+	// lastCredit and timeoutLimit are those of the library's creditWindow.
+	lastCredit   int
+	timeoutLimit route.TimeoutLimit
 }
 
 // request is one write of an application.
@@ -47,8 +51,15 @@ func (c *client) startRequest() {
 	c.admitWaiting()
 }
 
+// getCredit omits the cancelled requests, to which the model's nodes send no reply.
+func (c *client) getCredit() int {
+	credit, _ := c.router.GetCredit(c.GetTime(), true)
+	c.lastCredit = cmp.Or(credit, c.lastCredit, kv.MaxCredit)
+	return c.timeoutLimit.LimitCredit(c.GetTime(), c.lastCredit)
+}
+
 func (c *client) admitWaiting() {
-	for c.waiters.GetCount() > 0 && (c.activeCount == 0 || c.activeCount < c.router.GetCredit(c.GetTime(), true)) {
+	for c.waiters.GetCount() > 0 && (c.activeCount == 0 || c.activeCount < c.getCredit()) {
 		r := c.waiters.TakeNext(c.GetTime())
 		r.waiter, c.activeCount = nil, c.activeCount+1
 		c.sendAttempt(r)
@@ -106,6 +117,11 @@ func (c *client) handleReply(a *attempt, isShed bool) {
 		return
 	}
 	c.router.HandleReply(c.GetTime(), a.session.id, a.sentAt)
+	var timeout time.Duration
+	if !a.request.deadline.IsZero() {
+		timeout = a.request.deadline.Sub(a.sentAt)
+	}
+	c.timeoutLimit.RecordReply(c.GetTime().Sub(a.sentAt), timeout)
 	c.endRequest(a.request, true)
 }
 
@@ -115,6 +131,7 @@ func (c *client) endRequest(r *request, isCompleted bool) {
 	}
 	r.isDone = true
 	if r.attempt != nil {
+		c.timeoutLimit.RecordTimeout(c.GetTime(), c.activeCount)
 		c.cancelAttempt(r.attempt)
 	}
 	c.recordOutcome(r, isCompleted)

@@ -82,13 +82,14 @@ func (r *Router) ClearRenewalTimeouts() {
 	}
 }
 
-// GetCredit returns kv.Flow.GetCredit of the session that gets the next request.
-func (r *Router) GetCredit(now time.Time, isWrite bool) int {
+// GetCredit returns kv.Flow.GetCredit of the session that gets the next request, and its ID. Without one it returns 0
+// for both.
+func (r *Router) GetCredit(now time.Time, isWrite bool) (credit int, id SessionID) {
 	r.now = now
 	if best, _ := r.findBestForRequest(0); best != nil {
-		return int(min(best.flow.GetCredit(isWrite), kv.MaxCredit))
+		return int(min(best.flow.GetCredit(isWrite), kv.MaxCredit)), best.ID
 	}
-	return kv.MaxCredit
+	return 0, 0
 }
 
 // getRequestHealth is getHealth, but ranks a session below one that is Serving if it has stalled a request, or the

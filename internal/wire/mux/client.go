@@ -33,6 +33,9 @@ type Client struct {
 	mutex sync.Mutex
 	// calls holds each call until the server ends it, even if its caller has returned.
 	calls CallTable[clientCall]
+	// These serve CountCancelledCalls. Only a read of cancelledCount needs no mutex.
+	cancelledCount      atomic.Int32
+	onCancelledCallsEnd func()
 	// err is set once, before done is closed.
 	err *kv.Error
 }

@@ -21,6 +21,8 @@ type clientCall struct {
 	method    Method
 	slotCount int64
 	result    chan callResult
+	// isCancelled is true if Client.cancelledCount includes the call. Client.mutex guards it.
+	isCancelled bool
 }
 
 var callPool = sync.Pool{New: func() any { return &clientCall{result: make(chan callResult, 1)} }}
@@ -62,8 +64,42 @@ func (c *Client) Call(ctx context.Context, cancelled <-chan struct{}, method Met
 	case <-ctx.Done():
 	case <-cancelled:
 	}
-	c.outbox.SendMessage(Message{Header: Header{Type: FrameCancel, Session: c.id, ID: id}})
+	c.cancelCall(id)
 	return cmp.Or(ctx.Err(), context.Canceled)
+}
+
+func (c *Client) cancelCall(id CallID) {
+	c.mutex.Lock()
+	if call := c.calls.FindCall(id); call != nil && call.method == MethodDo {
+		call.isCancelled = true
+		c.cancelledCount.Add(1)
+	}
+	c.mutex.Unlock()
+	c.outbox.SendMessage(Message{Header: Header{Type: FrameCancel, Session: c.id, ID: id}})
+}
+
+// CountCancelledCalls returns the calls of MethodDo whose callers have returned, and which the server has not ended.
+// If there are any, a new goroutine calls the latest onEnd once none is left.
+func (c *Client) CountCancelledCalls(onEnd func()) int {
+	if c.cancelledCount.Load() == 0 {
+		return 0
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	count := c.cancelledCount.Load()
+	if count > 0 {
+		c.onCancelledCallsEnd = onEnd
+	}
+	return int(count)
+}
+
+func (c *Client) finishCancelledCall() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.cancelledCount.Add(-1) == 0 && c.onCancelledCallsEnd != nil {
+		go c.onCancelledCallsEnd()
+		c.onCancelledCallsEnd = nil
+	}
 }
 
 // acquireSlots also returns once the connection has failed, because that releases all slots.
@@ -98,6 +134,9 @@ func (c *Client) registerCall(
 
 func (c *Client) finishCall(call *clientCall, result callResult) {
 	c.getSlots(call.method).Release(call.slotCount)
+	if call.isCancelled {
+		c.finishCancelledCall()
+	}
 	call.result <- result
 }
 
