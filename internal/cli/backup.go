@@ -141,6 +141,7 @@ meanwhile in memory. It ends a backup that is not read for 15 s.
 		if err != nil {
 			return fmt.Errorf("backup failed, and %s is unchanged: %w", arguments[0], err)
 		}
+		cluster.ReportSavedBackup(command.Context(), summary.Keyspace, summary.TakenAt, clients...)
 		return printSummary(command.OutOrStdout(), arguments[0], summary, options.asJSON)
 	}
 	command.AddCommand(newBackupVerifyCommand())

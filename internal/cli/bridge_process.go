@@ -46,8 +46,17 @@ func (p *bridgeProcess) newClients(site plan.Site) bridgeClients {
 		target.PlannedRelays += planned.SourceRelay + " "
 		source.PlannedRelays += planned.TargetRelay + " "
 	}
+	target.NewStatusRequest = func() *replication.StatusRequest {
+		report := replication.BridgeReport{Name: p.own.Name}
+		if credentials := p.policy.Credentials; credentials != nil {
+			report.Certificates = metrics.DescribeValidities(credentials.GetValidity())
+		}
+		return &replication.StatusRequest{Bridge: report}
+	}
 	source.NewStatusRequest = func() *replication.StatusRequest {
-		return &replication.StatusRequest{EtcdMembers: gateway.ListMembers(site, source.GetView())}
+		request := target.NewStatusRequest()
+		request.EtcdMembers = gateway.ListMembers(site, source.GetView())
+		return request
 	}
 	return bridgeClients{source, target}
 }

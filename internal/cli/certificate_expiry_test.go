@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zorvanne/cutover/internal/metrics"
 	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
 )
 
 func TestExpiryWarningFollowsTheLifetime(t *testing.T) {
@@ -21,7 +23,7 @@ func TestExpiryWarningFollowsTheLifetime(t *testing.T) {
 		{day, time.Hour, 0, 1},
 	} {
 		validity := security.Validity{Start: now.Add(test.remaining - test.lifetime), End: now.Add(test.remaining)}
-		if warnings := listExpiring([]security.Validity{validity, validity}, now,
+		if warnings := core.ListExpiring(metrics.DescribeValidities(validity, validity), now,
 			test.minRemaining); len(warnings) != test.expectedCount {
 			t.Errorf("%+v gave the warnings %q", test, warnings)
 		}

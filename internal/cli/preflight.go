@@ -53,7 +53,9 @@ func (o *planOptions) reportPreflight(command *cobra.Command, step core.Step) er
 	ctx := command.Context()
 	observers, stop := startObservers(ctx, sites, dial)
 	defer stop()
-	orchestratorCheck := checkOrchestrator(ctx, migration, dial)
+	client := orchestrator.NewClient(migration, dial)
+	defer client.Close()
+	orchestratorCheck, replicas := checkOrchestrator(ctx, client), client.DescribeReplicas(ctx)
 	var reports []core.PreflightReport
 	for index, site := range sites {
 		inspectionContext, cancel := context.WithTimeout(ctx, core.InspectionTimeout)
@@ -68,8 +70,8 @@ func (o *planOptions) reportPreflight(command *cobra.Command, step core.Step) er
 		if o.rollout != nil {
 			report.AddRollout(*o.rollout, index, observers[index].GetObservation())
 		}
-		report.Checks = slices.Concat([]core.Check{orchestratorCheck}, checkCertificates(credentials, observers[index]),
-			checkBridges(ctx, site), report.Checks)
+		report.Checks = slices.Concat([]core.Check{orchestratorCheck},
+			checkCertificates(listCertificates(credentials, replicas, observers[index])), checkBridges(ctx, site), report.Checks)
 		// With TLS a relay admits only the nodes.
 		if migration.Certs == "" {
 			report.Checks = append(report.Checks,
@@ -93,9 +95,7 @@ func (o *planOptions) printReports(command *cobra.Command, reports []core.Prefli
 	return err
 }
 
-func checkOrchestrator(ctx context.Context, migration *plan.Plan, dial network.DialFunc) core.Check {
-	client := orchestrator.NewClient(migration, dial)
-	defer client.Close()
+func checkOrchestrator(ctx context.Context, client *orchestrator.Client) core.Check {
 	_, leader, err := client.FindLeader(ctx)
 	if err != nil {
 		return core.Check{Name: "orchestrator", Severity: core.SeverityFailed, Message: err.Error()}

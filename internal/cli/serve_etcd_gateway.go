@@ -45,10 +45,11 @@ func serveEtcdGateway(command *cobra.Command, options gatewayOptions, site plan.
 		return err
 	}
 	listener, tlsConfig := credentials.WrapEtcdListener(listener, site.Name, logger)
+	files := exportCertificateFiles(site, options.name)
 	server := etcdgateway.NewServer(etcdgateway.Config{
 		SiteName: site.Name, Own: own, Gateways: site.Gateways, Clients: connections.Clients, TLS: tlsConfig,
 		Migration: connections.Migration, ProgressInterval: options.progressInterval,
-		Logger: logger,
+		Logger: logger, ListCertificates: files,
 	})
 	exporter.SetSource(func() metrics.Snapshot {
 		return metrics.EtcdGateway{Site: site, Status: server.GetStatus(), IsServing: server.IsServing()}

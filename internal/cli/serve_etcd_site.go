@@ -10,7 +10,17 @@ import (
 	"github.com/zorvanne/cutover/internal/network/security"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/plan/certs"
+	"github.com/zorvanne/cutover/internal/replication"
 )
+
+// exportCertificateFiles adds the plan's certificate files on this machine to the metrics of the process called name,
+// and returns the function that lists them.
+func exportCertificateFiles(site plan.Site, name string) func() []replication.Certificate {
+	files := etcd.NewCertificateFiles(site)
+	listFiles := func() []replication.Certificate { return files.ListCertificates(name) }
+	exporter.SetCertificateFiles(listFiles)
+	return listFiles
+}
 
 // openServedEtcdSite is etcd.OpenSite for a gateway or a bridge. It dials a v2 target with the directory
 // site.Target.Identity, and follows its files until ctx ends.

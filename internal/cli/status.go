@@ -35,8 +35,10 @@ type statusReport struct {
 	OrchestratorLeader string            `json:"orchestrator_leader,omitempty"`
 	OrchestratorError  string            `json:"orchestrator_error,omitempty"`
 	Sites              []core.SiteStatus `json:"sites"`
-	// ExpiringCertificates covers the command's own certificate, and that of each server that it has reached.
+	// ExpiringCertificates covers the certificates of listCertificates.
 	ExpiringCertificates []string `json:"expiring_certificates,omitempty"`
+
+	replicas core.OrchestratorView
 }
 
 // checkHealth returns the worst problem in r, or nil.
@@ -100,8 +102,8 @@ in _ns is in nanoseconds.`,
 				}
 			}
 			report := collectStatus(ctx, client, migration, sites, observers)
-			report.ExpiringCertificates = append(listExpiring(credentials.ListValidities(), report.Time, 0),
-				listExpiringOfEtcd(report.Time, 0, observers...)...)
+			report.ExpiringCertificates = core.ListExpiring(listCertificates(credentials, report.replicas, observers...),
+				report.Time, 0)
 			switch {
 			case ctx.Err() != nil:
 				return nil
@@ -160,7 +162,7 @@ func collectStatus(
 	}
 	view := <-replicaViews
 	view.HasLeader, view.LogStall = report.OrchestratorError == "", logStall
-	report.Time = time.Now()
+	report.Time, report.replicas = time.Now(), view
 	for index, site := range sites {
 		view.Orchestration = core.FindOrchestration(knownSites, site)
 		observation := observers[index].GetObservation()
@@ -298,7 +300,10 @@ func writeClusterTable(table io.Writer, site core.SiteStatus) {
 	for _, cluster := range clusters {
 		var revision, keyCount, leaseCount any = "-", "-", "-"
 		if cluster.HasAnswered() {
-			revision, keyCount, leaseCount = cluster.Revision, cluster.KeyCount, cluster.LeaseCount
+			revision = cluster.Revision
+		}
+		if !cluster.LacksCounts {
+			keyCount, leaseCount = cluster.KeyCount, cluster.LeaseCount
 		}
 		printLine(table, "  %s\t%s\t%s\t%d/%d\t%s\t%v\t%v\t%v", cluster.Name, cluster.Version, cluster.Phase,
 			cluster.ReadyNodeCount, cluster.NodeCount, cmp.Or(cluster.Leader, "none"), revision, keyCount, leaseCount)

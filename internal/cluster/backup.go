@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/zorvanne/cutover/internal/base/version"
 	"github.com/zorvanne/cutover/internal/replication"
@@ -16,6 +18,23 @@ import (
 
 // GetArchiver returns the node at index in Address.Endpoints.
 func (c *Client) GetArchiver(index int) replication.Archiver { return c.nodes[index] }
+
+// ReportSavedBackup tells the nodes that hold keyspace that its backup of takenAt is in a verified file. A node that
+// misses this only reports an older backup.
+func ReportSavedBackup(ctx context.Context, keyspace kv.KeyspaceID, takenAt time.Time, clusters ...*Client) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	request := replication.ReadBackupRequest{IsCancelled: true, SavedUnixMicroseconds: takenAt.UnixMicro()}
+	for _, client := range clusters {
+		for index, node := range client.GetView().Nodes {
+			if status := node.Status; status != nil && node.Err == nil && status.Control.Link.Keyspace == keyspace {
+				calls.Go(func() { _, _ = client.nodes[index].ReadBackup(ctx, &request) })
+			}
+		}
+	}
+	calls.Wait()
+}
 
 // WriteBackup writes a backup of keyspace to output, from a node of the primary among clusters, which must be running.
 // It spares the leader, and tries another node only while it has written nothing.

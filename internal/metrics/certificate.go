@@ -6,6 +6,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/network/access"
 	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 // AddCredentials makes requests describe credentials until ctx ends. Of several, they show the first to expire.
@@ -14,14 +15,42 @@ func (e *Exporter) AddCredentials(ctx context.Context, credentials *security.Cre
 	context.AfterFunc(ctx, func() { e.credentials.Delete(credentials) })
 }
 
+// SetCertificateFiles makes requests also describe the certificates of etcd's PKI that listFiles returns.
+func (e *Exporter) SetCertificateFiles(listFiles func() []replication.Certificate) {
+	e.listFiles.Store(&listFiles)
+}
+
+// ListCertificates returns the process's own certificates.
+func (e *Exporter) ListCertificates() (certificates []replication.Certificate) {
+	for key := range e.credentials.Range {
+		certificates = append(certificates, DescribeValidities(key.(*security.Credentials).GetValidity())...)
+	}
+	if listFiles := e.listFiles.Load(); listFiles != nil {
+		certificates = append(certificates, (*listFiles)()...)
+	}
+	return certificates
+}
+
+// DescribeValidities converts validities to the form in which processes report them.
+func DescribeValidities(validities ...security.Validity) (certificates []replication.Certificate) {
+	for _, validity := range validities {
+		certificates = append(certificates, replication.Certificate{
+			Name: "of " + validity.Identity.String(), StartUnixSeconds: validity.Start.Unix(),
+			EndUnixSeconds: validity.End.Unix(),
+		})
+	}
+	return certificates
+}
+
 func (e *Exporter) writeCertificate(writer sampleWriter) {
 	start, end, hasReloadFailed := 0.0, math.Inf(1), false
-	for key := range e.credentials.Range {
-		credentials := key.(*security.Credentials)
-		if validity := credentials.GetValidity(); float64(validity.End.Unix()) < end {
-			start, end = float64(validity.Start.Unix()), float64(validity.End.Unix())
+	for _, certificate := range e.ListCertificates() {
+		if float64(certificate.EndUnixSeconds) < end {
+			start, end = float64(certificate.StartUnixSeconds), float64(certificate.EndUnixSeconds)
 		}
-		hasReloadFailed = hasReloadFailed || credentials.GetReloadError() != nil
+	}
+	for key := range e.credentials.Range {
+		hasReloadFailed = hasReloadFailed || key.(*security.Credentials).GetReloadError() != nil
 	}
 	writer.writeGauge("certificate_start_timestamp_seconds", "Unix time from which the certificate is valid.", start)
 	writer.writeGauge("certificate_expiry_timestamp_seconds",

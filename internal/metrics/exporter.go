@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 // The paths that an Exporter serves.
@@ -39,6 +40,8 @@ type Exporter struct {
 	getSnapshot atomic.Pointer[func() Snapshot]
 	// credentials has each *security.Credentials of AddCredentials as a key.
 	credentials sync.Map
+	// listFiles is that of SetCertificateFiles.
+	listFiles atomic.Pointer[func() []replication.Certificate]
 }
 
 // SetSource makes every later request call getSnapshot.

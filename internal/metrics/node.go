@@ -75,7 +75,8 @@ func (n Node) writeMetrics(output sampleWriter) {
 		n.WriteLatency.Seconds())
 	w.writeGauge("node_queue_delay_seconds", "Recent wait for admission of a group that is within its fair share.",
 		n.QueueDelay.Seconds())
-	w.writeGauge("node_last_backup_timestamp_seconds", "Unix time of the last backup that this process wrote, or 0.",
+	w.writeGauge("node_last_backup_timestamp_seconds",
+		"Unix time of the last backup that cutover backup has saved since this process started, or 0.",
 		float64(n.LastBackupUnixMicroseconds)/1e6)
 	w.writeCounter("node_expired_leases_total", "Leases that expired.", n.ExpiredLeaseCount)
 	w.writeCounter("node_failed_requests_total", "Requests that ended as unavailable.", n.FailedRequestCount)

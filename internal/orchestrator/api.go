@@ -8,6 +8,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/consensus"
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 const (
@@ -30,6 +31,8 @@ type Replica struct {
 	ConnectedPeers []string `json:"connected_peers,omitempty"`
 	// IsRecovering is consensus.State.Recovering.
 	IsRecovering bool `json:"is_recovering,omitempty"`
+	// Certificates holds those of etcd's files on the replica's machine.
+	Certificates []replication.Certificate `json:"certificates,omitempty"`
 	consensus.JoinWait
 }
 

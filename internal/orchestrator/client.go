@@ -144,6 +144,7 @@ func (c *Client) DescribeReplicas(ctx context.Context) (view core.OrchestratorVi
 		}
 		view.ReplicaWait.MissingMembers = append(view.ReplicaWait.MissingMembers, replica.MissingMembers...)
 		view.ReplicaWait.NeedsRestore = view.ReplicaWait.NeedsRestore || replica.NeedsRestore
+		view.Certificates = append(view.Certificates, replica.Certificates...)
 	}
 	view.LacksLogSpace = lacksLogSpace(replicas)
 	return view

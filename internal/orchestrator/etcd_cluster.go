@@ -28,14 +28,6 @@ func newEtcdObserver(site plan.Site, dial network.DialFunc) *Observer {
 	return observer
 }
 
-// ListEtcdCertificates returns the site's certificates of etcd's own PKI, as far as this process has seen them.
-func (o *Observer) ListEtcdCertificates() []etcd.Certificate {
-	if o.adapter == nil {
-		return nil
-	}
-	return o.adapter.ListCertificates()
-}
-
 // etcdCluster is one side of an adapter.
 type etcdCluster struct {
 	adapter *etcd.Adapter

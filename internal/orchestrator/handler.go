@@ -74,7 +74,7 @@ func (s *server) handleReplica(writer http.ResponseWriter, request *http.Request
 	writeJSON(writer, http.StatusOK, Replica{
 		Name: s.config.Name, Leader: state.Leader, IsLeader: isLeader, Term: state.Term,
 		IsDiskFull: isDiskFull(s.space), HasLogReserve: s.space.HasLogReserve(), IsRecovering: state.Recovering,
-		ConnectedPeers: s.node.ListConnectedPeers(), JoinWait: state.Wait,
+		ConnectedPeers: s.node.ListConnectedPeers(), JoinWait: state.Wait, Certificates: s.listCertificateFiles(),
 	})
 }
 

@@ -137,6 +137,7 @@ func (s *server) listRecordedSites(start time.Time) []dashboard.Site {
 
 func (s *server) getDashboardPage(start time.Time) dashboard.Page {
 	page := dashboard.Page{Title: "cutover", Subtitle: "replica " + s.config.Name, Sites: s.listRecordedSites(start)}
+	page.ExpiringCertificates = s.listExpiringCertificates()
 	raft := s.node.GetState()
 	page.MayLackSites = raft.Leader == "" || raft.Recovering ||
 		len(page.Sites) < len(s.log.getSnapshot().ListActiveSites())

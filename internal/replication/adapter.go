@@ -67,6 +67,8 @@ type AdapterStatus struct {
 	// TransientStall is for how long the gateways have waited for a bulk write's replay or for the target's reads,
 	// while most members of both clusters run. etcd ends an election or an apply by itself. It is 0 otherwise.
 	TransientStall time.Duration `field:"21" json:"transient_stall_ns,omitempty"`
+	// LacksCounts is true until Status.KeyCount and Status.LeaseCount have been counted.
+	LacksCounts bool `field:"30" json:"lacks_counts,omitempty"`
 	// HasSpaceAlarm is true while etcd's NOSPACE alarm is active, whatever the database's size.
 	HasSpaceAlarm bool `field:"22" json:"has_space_alarm,omitempty"`
 	// Obstacle says what would delay this cluster, as a standby, from becoming the primary, or is empty.

@@ -29,6 +29,8 @@ type ReadBackupRequest struct {
 	Offset int64 `field:"2"`
 	// IsCancelled ends the backup instead.
 	IsCancelled bool `field:"3"`
+	// SavedUnixMicroseconds may accompany IsCancelled, to report that a backup of that time is in a verified file.
+	SavedUnixMicroseconds int64 `field:"4"`
 }
 
 // BackupBlock is a part of a backup. Data is empty after the last.

@@ -137,6 +137,8 @@ type Status struct {
 
 	// MirroringBridge names the bridge that is reading this node's changes, if there is one.
 	MirroringBridge string `field:"30" json:"mirroring_bridge"`
+	// Bridges is nil from v0.3.0, and in the answer to a bridge. On an etcd site only the gateways set it.
+	Bridges *BridgeList `field:"57" json:"-"`
 	// ConnectedPeers names the other nodes of this cluster that have answered this node within the last second.
 	ConnectedPeers []string `field:"31" json:"connected_peers"`
 	// Membership is the newest that this node knows.
@@ -151,7 +153,7 @@ type Status struct {
 	Capacity Capacity `field:"48" json:"capacity"`
 	// UnixMicroseconds is the node's clock.
 	UnixMicroseconds int64 `field:"35" json:"-"`
-	// LastBackupUnixMicroseconds is the time of the last backup that this process has written, or 0.
+	// LastBackupUnixMicroseconds is the time of the last backup that was reported as saved to this process, or 0.
 	LastBackupUnixMicroseconds int64 `field:"36" json:"last_backup_unix_microseconds,omitempty"`
 }
 
@@ -161,6 +163,8 @@ type StatusRequest struct {
 	EtcdMembers []EtcdMember `field:"2"`
 	// PeerIdleTime is set by a bridge, to the positive time since any node of the other cluster last sent it anything.
 	PeerIdleTime time.Duration `field:"3"`
+	// Bridge accompanies PeerIdleTime.
+	Bridge BridgeReport `field:"4"`
 	// ListsSessions asks for Status.Sessions.
 	ListsSessions bool `field:"20"`
 }

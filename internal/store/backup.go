@@ -34,7 +34,7 @@ const (
 type backupTable struct {
 	mutex   sync.Mutex
 	streams map[uint64]*backupStream
-	// completedAt is the Unix time in microseconds of the state in the last backup that was read to its end, or 0.
+	// completedAt is the Unix time in microseconds of the state in the last backup that was reported as saved, or 0.
 	completedAt atomic.Int64
 }
 
@@ -54,6 +54,10 @@ type backupStream struct {
 func (n *Node) ReadBackup(
 	ctx context.Context, request *replication.ReadBackupRequest,
 ) (*replication.BackupBlock, error) {
+	if savedAt := request.SavedUnixMicroseconds; request.IsCancelled && savedAt > 0 {
+		n.backups.completedAt.Store(savedAt)
+		return &replication.BackupBlock{}, nil
+	}
 	stream, err := n.backups.findStream(request, n.config.Name, n.writeBackup)
 	if err != nil {
 		return nil, err
@@ -171,7 +175,6 @@ func (n *Node) writeBackup(ctx context.Context, cancel context.CancelCauseFunc, 
 	if err := buffered.Flush(); err != nil {
 		return err
 	}
-	n.backups.completedAt.Store(metadata.UnixMicroseconds)
 	n.config.Logger.Info("wrote a backup", "revision", image.Header.Position.Revision, "duration",
 		time.Since(capturedAt))
 	return nil

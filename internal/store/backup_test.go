@@ -373,6 +373,8 @@ func TestConcurrentBackupsAreBounded(t *testing.T) {
 		t.Errorf("a cancelled backup got %v, expected a refusal", err)
 	}
 	archive := c.requireBackup()
+	testsupport.RequireNoError(t,
+		read(replication.ReadBackupRequest{IsCancelled: true, SavedUnixMicroseconds: archive.TakenAt.UnixMicro()}))
 	if reported := c.getStatus(0).LastBackupUnixMicroseconds; reported != archive.TakenAt.UnixMicro() {
 		t.Errorf("the last backup is at %d, expected %d", reported, archive.TakenAt.UnixMicro())
 	}

@@ -51,6 +51,8 @@ type relaySet struct {
 	// reportedAt is when a bridge last reported a PeerIdleTime, and peerHeardAt the latest frame of the other cluster
 	// that any report shows.
 	reportedAt, peerHeardAt time.Time
+
+	bridges replication.BridgeTable
 }
 
 func (s *relaySet) getRelays() []*relay {
@@ -215,8 +217,13 @@ func (s *relaySet) recordPeerIdleTime(now time.Time, request *replication.Status
 	return s.reportedAt.Sub(s.peerHeardAt)
 }
 
-// fillStatus sets status.RelayIdleTime in the answer to request. It needs status.PeerContactAge.
+// fillStatus sets status.RelayIdleTime and status.Bridges in the answer to request. It needs status.PeerContactAge.
 func (s *relaySet) fillStatus(request *replication.StatusRequest, status *replication.Status) {
+	if request != nil && request.PeerIdleTime > 0 {
+		s.bridges.AddReport(time.Now(), request.Bridge)
+	} else {
+		status.Bridges = s.bridges.ListReports(time.Now())
+	}
 	idleTime := status.PeerContactAge
 	for _, candidate := range s.getRelays() {
 		idleTime = min(idleTime, time.Since(candidate.Destination.GetLastArrival()))

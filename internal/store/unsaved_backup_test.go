@@ -13,7 +13,7 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
-func TestKnownIssueUnsavedBackupCountsAsTheLastBackup(t *testing.T) {
+func TestUnsavedBackupIsNotTheLastBackup(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, "site", codec.V1, false)
 	_, err := backup.Save(filepath.Join(t.TempDir(), "backup.db"), func(output io.Writer) error {
@@ -24,6 +24,7 @@ func TestKnownIssueUnsavedBackupCountsAsTheLastBackup(t *testing.T) {
 	if !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("Save returned %v, expected %v", err, syscall.ENOSPC)
 	}
-	testsupport.ExpectFailure(t, "known-issue-tests", c.getStatus(0).LastBackupUnixMicroseconds != 0,
-		"the node reports a backup of which no file exists")
+	if c.getStatus(0).LastBackupUnixMicroseconds != 0 {
+		t.Error("the node reports a backup of which no file exists")
+	}
 }

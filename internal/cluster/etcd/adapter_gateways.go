@@ -14,21 +14,29 @@ import (
 	"github.com/zorvanne/cutover/internal/base/wakeup"
 	"github.com/zorvanne/cutover/internal/cluster"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/network"
+	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
 // maxGatewayContactAge is the idle time of a cluster past which a gateway does not count as reaching it.
 const maxGatewayContactAge = 500 * time.Millisecond
 
-func (a *Adapter) pollGateway(ctx context.Context, address string) {
-	credentials, err := newCredentials(a.site.Source.TLS, a.site.GatewayTLS.CA)
-	var connection *grpc.ClientConn
-	if err == nil {
-		reconnection := backoff.Config{BaseDelay: a.PollInterval, Multiplier: 1, MaxDelay: a.PollInterval}
-		connection, err = grpc.NewClient("passthrough:///"+address, grpc.WithContextDialer(a.dial),
-			grpc.WithTransportCredentials(credentials),
-			grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: callTimeout}))
+// newGatewayConnection dials again every retryInterval while it has no connection.
+func newGatewayConnection(site plan.Site, dial network.DialFunc, address string, retryInterval time.Duration,
+) (*grpc.ClientConn, error) {
+	credentials, err := newCredentials(site.Source.TLS, site.GatewayTLS.CA)
+	if err != nil {
+		return nil, err
 	}
+	reconnection := backoff.Config{BaseDelay: retryInterval, Multiplier: 1, MaxDelay: retryInterval}
+	return grpc.NewClient("passthrough:///"+address, grpc.WithContextDialer(dial),
+		grpc.WithTransportCredentials(credentials),
+		grpc.WithConnectParams(grpc.ConnectParams{Backoff: reconnection, MinConnectTimeout: callTimeout}))
+}
+
+func (a *Adapter) pollGateway(ctx context.Context, address string) {
+	connection, err := newGatewayConnection(a.site, a.dial, address, a.PollInterval)
 	if err != nil {
 		a.recordPoll(address, err, nil)
 		return
@@ -44,7 +52,7 @@ func (a *Adapter) pollGateway(ctx context.Context, address string) {
 			server.recordCertificate(answering.AuthInfo)
 			server.view.Status = &replication.Status{
 				Node: status.Name, Serving: status.isServing(),
-				FailedRequestCount: status.FailedRequestCount, UnmanagedHosts: status.Hosts,
+				FailedRequestCount: status.FailedRequestCount, UnmanagedHosts: status.Hosts, Bridges: status.Bridges,
 			}
 		})
 	}

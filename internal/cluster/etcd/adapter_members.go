@@ -30,7 +30,10 @@ const (
 )
 
 // contentCounts describes the clients' data on one cluster.
-type contentCounts struct{ keyCount, leaseCount int64 }
+type contentCounts struct {
+	keyCount, leaseCount int64
+	isKnown              bool
+}
 
 func formatMemberID(id uint64) string {
 	if id == 0 {
@@ -130,7 +133,7 @@ func (c *Connections) countContents(ctx context.Context, side protocol.Side) (co
 		return contentCounts{}, err
 	}
 	keyCount, err := c.Clients[side].countClientKeys(ctx)
-	return contentCounts{keyCount, int64(len(leaseIDs))}, err
+	return contentCounts{keyCount, int64(len(leaseIDs)), true}, err
 }
 
 // GetView returns the latest status of each member of side.
@@ -143,6 +146,7 @@ func (a *Adapter) GetView(side protocol.Side) (view cluster.View) {
 		shared.Adapter.Obstacle, shared.Adapter.BlocksTakeover = a.director.GetObstacle(side)
 	}
 	shared.KeyCount, shared.LeaseCount = a.counts[side].keyCount, a.counts[side].leaseCount
+	shared.Adapter.LacksCounts = !a.counts[side].isKnown
 	planned := []plan.Cluster{a.site.Source, a.site.Target}[side]
 	shared.Version = planned.Version.String()
 	for _, address := range planned.Endpoints {

@@ -4,13 +4,17 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"fmt"
 	"net"
 	"slices"
+	"sync"
+	"time"
 
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/zorvanne/cutover/internal/plan"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 // fileCredentials reads the plan's files again for each handshake, so a renewed certificate or authority needs no
@@ -39,29 +43,61 @@ func (c fileCredentials) ClientHandshake(ctx context.Context, authority string, 
 	return credentials.NewTLS(config).ClientHandshake(ctx, authority, raw)
 }
 
-// Certificate is one of etcd's own PKI.
-type Certificate struct {
-	// Name says where it is in use.
-	Name string
-	*x509.Certificate
+// fileCacheDuration spares each poll the parsing of the keys.
+const fileCacheDuration = time.Second
+
+// CertificateFiles reads the certificates of a plan's files, as far as this machine has them.
+type CertificateFiles struct {
+	site plan.Site
+
+	mutex  sync.Mutex
+	readAt time.Time
+	leaves map[string]*x509.Certificate
 }
 
-// ListCertificates returns those of the plan's files that this machine has, and the first to expire in the chain of
-// each member and gateway that has answered.
-func (a *Adapter) ListCertificates() (certificates []Certificate) {
-	site := a.site
-	for _, files := range []plan.TLSFiles{site.Source.TLS, site.Source.PeerTLS, site.Target.TLS, site.Target.PeerTLS,
-		site.GatewayTLS} {
-		if pair, err := tls.LoadX509KeyPair(files.Cert, files.Key); err == nil {
-			certificates = append(certificates, Certificate{"file " + files.Cert, pair.Leaf})
+// NewCertificateFiles reads nothing yet.
+func NewCertificateFiles(site plan.Site) *CertificateFiles { return &CertificateFiles{site: site} }
+
+// ListCertificates names process as the user of each file, unless it is empty.
+func (c *CertificateFiles) ListCertificates(process string) (certificates []replication.Certificate) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if site := c.site; time.Since(c.readAt) >= fileCacheDuration {
+		c.readAt, c.leaves = time.Now(), map[string]*x509.Certificate{}
+		for _, files := range []plan.TLSFiles{site.Source.TLS, site.Source.PeerTLS, site.Target.TLS, site.Target.PeerTLS,
+			site.GatewayTLS} {
+			if pair, err := tls.LoadX509KeyPair(files.Cert, files.Key); err == nil {
+				c.leaves[files.Cert] = pair.Leaf
+			}
 		}
 	}
+	if process != "" {
+		process = " on " + process
+	}
+	for path, leaf := range c.leaves {
+		certificates = append(certificates, describeCertificate("file "+path+process, leaf))
+	}
+	return certificates
+}
+
+func describeCertificate(user string, certificate *x509.Certificate) replication.Certificate {
+	return replication.Certificate{
+		Name: fmt.Sprintf("%q of %s", certificate.Subject, user), IsExternal: true,
+		StartUnixSeconds: certificate.NotBefore.Unix(), EndUnixSeconds: certificate.NotAfter.Unix(),
+	}
+}
+
+// ListCertificates returns those of the plan's files that this machine or a gateway has, and the first to expire in the
+// chain of each member and gateway that has answered.
+func (a *Adapter) ListCertificates() []replication.Certificate {
+	site, certificates := a.site, a.Files.ListCertificates("")
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, address := range slices.Concat(site.Source.Endpoints, site.Target.Endpoints, site.ListGateways()) {
 		if served := a.servers[address].certificate; served != nil {
-			certificates = append(certificates, Certificate{"server " + address, served})
+			certificates = append(certificates, describeCertificate("server "+address, served))
 		}
+		certificates = append(certificates, a.servers[address].gateway.Certificates...)
 	}
 	return certificates
 }

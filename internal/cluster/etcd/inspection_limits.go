@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/kv"
 )
 
 const (
@@ -97,6 +98,9 @@ func (i *inspection) compareClusters(ctx context.Context) {
 	i.compareLimit("request limit", "--max-request-bytes", 0, func(l memberLimits) int64 { return l.requestBytes })
 	i.compareLimit("transaction limit", "--max-txn-ops", defaultOperationCount,
 		func(l memberLimits) int64 { return l.operationCount })
+	if i.Clients[protocol.Target].v2Nodes == nil {
+		i.checkGatewayLimit()
+	}
 	for _, side := range sides {
 		i.checkCompaction(ctx, side)
 	}
@@ -112,6 +116,23 @@ func (i *inspection) compareClusters(ctx context.Context) {
 		i.fail("version", "run the target on a later release",
 			"the target runs etcd %s, which cannot restore a snapshot of the source's %s", targetVersion, sourceVersion)
 	}
+}
+
+// checkGatewayLimit only warns, because no client may need the higher limit.
+func (i *inspection) checkGatewayLimit() {
+	for _, inspected := range i.members[protocol.Source] {
+		if limit := inspected.limits.requestBytes; limit > kv.MaxRequestBytes {
+			i.warn("request limit", "%s has --max-request-bytes %d, but a gateway refuses a request above %d bytes",
+				inspected.address, limit, kv.MaxRequestBytes)
+			return
+		}
+	}
+}
+
+// mayBeConfiguredElsewhere reports whether a file replaces the flags of commandLine, or the environment supplies its
+// addresses, and so probably its other settings too.
+func mayBeConfiguredElsewhere(commandLine string) bool {
+	return strings.Contains(commandLine, "-config-file") || !strings.Contains(commandLine, "-listen-client-urls")
 }
 
 func (i *inspection) checkQuotas() {
@@ -158,12 +179,17 @@ func (i *inspection) checkCompaction(ctx context.Context, side protocol.Side) {
 		if err == nil {
 			err = json.Unmarshal(page, &variables)
 		}
-		match := retentionPattern.FindStringSubmatch(strings.Join(variables.Cmdline, " "))
+		commandLine := strings.Join(variables.Cmdline, " ")
+		match := retentionPattern.FindStringSubmatch(commandLine)
+		isEnabled := match != nil && strings.ContainsAny(match[1], "123456789")
 		switch {
 		case err != nil || len(variables.Cmdline) == 0:
 			i.warn(name, "%s does not show its command line; check that it has no --auto-compaction-retention",
 				inspected.address)
-		case match == nil || !strings.ContainsAny(match[1], "123456789"):
+		case !isEnabled && mayBeConfiguredElsewhere(commandLine):
+			i.warn(name, "%s is configured by a file or the environment, which etcd does not show; check that it has "+
+				"no auto-compaction-retention", inspected.address)
+		case !isEnabled:
 			continue
 		case side == protocol.Target:
 			i.fail(name, "restart it without that flag until the source is retired",
@@ -176,7 +202,7 @@ func (i *inspection) checkCompaction(ctx context.Context, side protocol.Side) {
 		return
 	}
 	if len(i.members[side]) > 0 {
-		i.pass(name, "no member of cluster %s has --auto-compaction-retention on its command line",
-			i.planned[side].Name)
+		i.pass(name, "no member of cluster %s has --auto-compaction-retention on its command line; etcd does not "+
+			"show ETCD_AUTO_COMPACTION_RETENTION", i.planned[side].Name)
 	}
 }

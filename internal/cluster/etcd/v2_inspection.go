@@ -45,7 +45,7 @@ func (i *inspection) checkV2Limit(name, flag string, v2Limit int64, getLimit fun
 	i.pass(name, "v2 accepts what the source's %s does", flag)
 }
 
-// inspectV2Node skips a node that does not answer, which the check of the quorum reports.
+// inspectV2Node only warns of a node that does not answer, because the target need not run before its seed.
 func (i *inspection) inspectV2Node(ctx context.Context, node *v2Node) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
@@ -55,6 +55,7 @@ func (i *inspection) inspectV2Node(ctx context.Context, node *v2Node) {
 	case errors.Is(err, kv.ErrIncompatible):
 		i.fail("identity", "correct the plan", "%s is not usable as a node of the v2 target: %v", node.address, err)
 	case err != nil:
+		i.warn("target", "the version and the size limit of %s are unchecked: %v", node.address, err)
 	case own.BuildVersion < version.Version4:
 		i.fail("version", "upgrade it", "node %s supports only feature version %d, expected %d", own.Node,
 			own.BuildVersion, version.Version4)

@@ -55,6 +55,8 @@ type Config struct {
 	TLS *tls.Config
 	// ProgressInterval is etcdapi.Member.ProgressNotifyInterval.
 	ProgressInterval time.Duration
+	// ListCertificates, if set, returns the process's own certificates.
+	ListCertificates func() []replication.Certificate
 	Logger           *slog.Logger
 }
 
@@ -68,6 +70,7 @@ type Server struct {
 	liveness [2]etcd.Liveness
 	// servingUntil is a time of the site's clock.
 	servingUntil atomic.Int64
+	bridges      replication.BridgeTable
 }
 
 // NewServer returns a gateway that does nothing until Serve.
@@ -110,7 +113,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		EtcdClients: s.connections, Logger: s.config.Logger,
 		RegisterGRPC: func(registrar grpc.ServiceRegistrar) {
 			etcdapi.Register(registrar, s.service, member)
-			etcd.RegisterGatewayStatus(registrar, s.GetStatus)
+			etcd.RegisterGatewayStatus(registrar, s.answerStatusCall)
 		},
 	})
 	if cause := context.Cause(sourceContext); errors.Is(cause, etcd.ErrOldRelease) {
@@ -181,7 +184,23 @@ func (s *Server) observeClusters(ctx context.Context, refuseSource context.Cance
 	})
 }
 
-// GetStatus returns what etcd.ReadGatewayStatus gets.
+// answerStatusCall takes the report of a bridge, which may be nil.
+func (s *Server) answerStatusCall(ctx context.Context, report *replication.BridgeReport) etcd.GatewayStatus {
+	isObserver, status := etcdconn.GetCall(ctx).MarkAsObserver(), s.GetStatus()
+	if !isObserver {
+		return status
+	}
+	if report != nil {
+		s.bridges.AddReport(time.Now(), *report)
+	}
+	status.Bridges = s.bridges.ListReports(time.Now())
+	if s.config.ListCertificates != nil {
+		status.Certificates = s.config.ListCertificates()
+	}
+	return status
+}
+
+// GetStatus describes the gateway itself.
 func (s *Server) GetStatus() etcd.GatewayStatus {
 	var connections replication.Status
 	s.connections.FillStatus(&connections)

@@ -93,15 +93,17 @@ func (f *observedSite) listSnapshotChecks() (checks []Check, firstFailure *refus
 	if problem := f.primary.latest.Adapter.GatewayProblem; problem != "" {
 		unserved = refuseTemporarily("start the gateways, and move every client to them", "%s", problem)
 	}
-	list.addGate("gateways", unserved, "the gateways reach cluster %s; every client must use them from the seed on",
-		f.primary.Name)
+	list.addGate("gateways", unserved, "the gateways reach cluster %s; every client must use them from the seed on, "+
+		"which etcd does not show", f.primary.Name)
+	list.addBridgeWarnings(f)
 	if failed := f.checkGateways(); failed != nil {
 		list.addWarning("gateways", "%s", failed.reason)
 	}
 	if f.hasCurrentCopy() {
 		list.addGate("mirror", f.checkMirror(), "lag is %s", roundDuration(f.getLag()))
 	}
-	list.addGate("scope", nil, "%d leases and %d keys (%s) would move", f.primary.latest.LeaseCount,
-		f.primary.latest.KeyCount, FormatBytes(f.primary.latest.DataBytes))
+	list.addGate("scope", nil, "%s leases and %s keys (%s) would move",
+		f.primary.formatCount(f.primary.latest.LeaseCount), f.primary.formatCount(f.primary.latest.KeyCount),
+		FormatBytes(f.primary.latest.DataBytes))
 	return list.checks, list.firstFailure
 }

@@ -64,17 +64,6 @@ func TestKnownIssueRetiredNodeWithoutATopologyGetsNone(t *testing.T) {
 		"a retired node without a quorum and a topology learns of no gateway")
 }
 
-// The command adds a warning for a relay that it cannot dial.
-func TestKnownIssuePreflightPassesWithoutABridge(t *testing.T) {
-	s := newSimulation(t, 1)
-	s.linkDown = true
-	s.runFor(time.Second)
-	report := RunPreflight(s.Site, s.plan.Settings, s.views, Step{Action: ActionSeed})
-	s.expectOutcome(s.submitStep("seed"), OutcomeInterrupted, "no progress", "bridge")
-	testsupport.ExpectFailure(t, "bug-bridge-keeps-removed-nodes", !report.HasFailed(),
-		"no check failed before a seed that stalled")
-}
-
 func TestKnownIssueStatusOfARestoredTargetIsBlockedWithoutTheSource(t *testing.T) {
 	s := newSimulation(t, 1)
 	s.source.down = true

@@ -85,6 +85,12 @@ func (l *checkList) addQuorumGate(cluster *observedCluster) {
 	}
 }
 
+func (l *checkList) addBridgeWarnings(site *observedSite) {
+	for _, problem := range site.describeSilentBridges() {
+		l.addWarning("bridge", "%s", problem)
+	}
+}
+
 // listChecks returns the checks and the first that failed. It omits those that need an unreachable cluster.
 func (f *observedSite) listChecks() (checks []Check, firstFailure *refusal) {
 	if !f.capabilities.InstallsSeeds && !f.isRetired() {
@@ -145,6 +151,11 @@ func (f *observedSite) listChecks() (checks []Check, firstFailure *refusal) {
 		*f.settings.RetentionBytes).describeShortage(); shortage != "" {
 		addWarning("retention", "%s", shortage)
 	}
+	if failed := f.checkBridges(); failed != nil && !f.hasCurrentCopy() {
+		addGate("bridge", failed, "")
+	} else {
+		list.addBridgeWarnings(f)
+	}
 	if failed := f.checkGateways(); failed != nil {
 		addWarning("gateways", "%s", failed.reason)
 	}
@@ -180,6 +191,14 @@ func quoteAll(names []string) []string {
 		quoted[index] = fmt.Sprintf("%q", name)
 	}
 	return quoted
+}
+
+// formatCount formats the cluster's number of keys or leases, which an adapter takes time to count.
+func (c *observedCluster) formatCount(count int64) string {
+	if c.latest.Adapter.LacksCounts {
+		return "all"
+	}
+	return fmt.Sprint(count)
 }
 
 // alreadyDone is the effect of a task that has nothing to do.
@@ -219,7 +238,7 @@ func (f *observedSite) describeEffect(task Task) string {
 		task.Kind == taskMove && f.isRoutedTo(task.Group, f.target):
 		return alreadyDone
 	case task.Kind == taskSeed:
-		return fmt.Sprintf("copy %d keys (%s) to cluster %s", f.primary.latest.KeyCount,
+		return fmt.Sprintf("copy %s keys (%s) to cluster %s", f.primary.formatCount(f.primary.latest.KeyCount),
 			FormatBytes(f.primary.latest.DataBytes), f.standby.Name)
 	case task.Kind == taskVerify:
 		return "compare all keys of both clusters"
@@ -230,7 +249,8 @@ func (f *observedSite) describeEffect(task Task) string {
 	case task.Kind == taskBake:
 		return fmt.Sprintf("observe for %s if the previous task changed anything", *f.settings.BakeTime)
 	case task.Kind == taskPromote:
-		return fmt.Sprintf("make cluster %s the primary, with %d leases", f.target.Name, f.primary.latest.LeaseCount)
+		return fmt.Sprintf("make cluster %s the primary, with %s leases", f.target.Name,
+			f.primary.formatCount(f.primary.latest.LeaseCount))
 	case task.Kind == taskRetire:
 		return fmt.Sprintf("drop cluster %s, which ends the option to roll back", f.source.Name)
 	}

@@ -2,6 +2,7 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/zorvanne/cutover/internal/plan"
@@ -43,15 +44,35 @@ func (f *observedSite) findSoleRestoredCopy() *observedCluster {
 	return nil
 }
 
-// describeUnconfirmedRestore returns a suffix for the report of blocked writes, or "". Only the source can show that
-// the target's keyspace has replaced the site's.
+// hasUnconfirmedRestore reports whether the target was restored with a keyspace that is not known as the site's, and
+// the source cannot tell. A wrong plan beside a lost source looks the same.
+func (f *observedSite) hasUnconfirmedRestore() bool {
+	return f.target.isRestored() && f.isTargetForeign() && f.target.isHealthy() && !f.source.isHealthy() &&
+		f.site.HasSource()
+}
+
+// isRestoredTargetInUse reports whether the plan's pin, or else a gateway that serves it, shows that the keyspace of an
+// unconfirmed restore is the one that the site's clients use.
+func (f *observedSite) isRestoredTargetInUse() bool {
+	keyspace := f.target.getLink().Keyspace
+	switch {
+	case !f.hasUnconfirmedRestore() || f.target.getEpoch() <= f.record.Transition.To.Epoch:
+		return false
+	case f.site.Keyspace != 0:
+		return f.site.Keyspace == keyspace
+	}
+	return slices.ContainsFunc(f.listRecentGateways(), func(view NodeView) bool {
+		return view.Status.Serving && view.Status.Site != nil && view.Status.Site.Link.Keyspace == keyspace
+	})
+}
+
+// describeUnconfirmedRestore returns a suffix for the report of blocked writes, or "".
 func (f *observedSite) describeUnconfirmedRestore() string {
-	if !f.target.isRestored() || !f.isTargetForeign() || !f.target.isHealthy() || f.source.isHealthy() ||
-		!f.site.HasSource() {
+	if !f.hasUnconfirmedRestore() {
 		return ""
 	}
 	return fmt.Sprintf("; cluster %s was restored, and accepts writes to keyspace %d; if that is the site's, "+
-		"start cluster %s empty, or use a plan with cluster %[1]s as its source", f.target.Name,
+		"pin it in the plan, start cluster %s empty, or use a plan with cluster %[1]s as its source", f.target.Name,
 		f.target.getLink().Keyspace, f.source.Name)
 }
 

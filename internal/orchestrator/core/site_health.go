@@ -62,8 +62,8 @@ func (f *observedSite) describeLostServers() string {
 	if !f.isStandalone() || f.isRetired() {
 		problems = slices.Concat(problems, listGatewayProblems(f.describeGateways(f.site.ListAllGateways())))
 	}
-	if len(problems) == 0 {
-		return ""
+	if !f.isStandalone() {
+		problems = append(problems, f.describeSilentBridges()...)
 	}
 	return formatList(problems)
 }

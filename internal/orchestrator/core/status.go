@@ -87,9 +87,11 @@ type ClusterStatus struct {
 	WriteLatency     time.Duration     `json:"write_latency_ns"`
 	UnmanagedClients []string          `json:"unmanaged_clients,omitempty"`
 	Problems         []string          `json:"problems,omitempty"`
+	// LacksCounts is true if KeyCount and LeaseCount are unknown.
+	LacksCounts bool `json:"lacks_counts,omitempty"`
 }
 
-// HasAnswered reports whether any node answered. If none did, the counts are unknown and 0.
+// HasAnswered reports whether any node answered. If none did, Revision is unknown and 0.
 func (c ClusterStatus) HasAnswered() bool { return c.Phase != Unknown }
 
 // GroupStatus is the route of one group and where its responsive clients are.
@@ -121,7 +123,9 @@ type OrchestratorView struct {
 	FullDiskReplicas []string
 	// LacksLogSpace is true if the replicas that a log entry needs have used up their reserves too.
 	LacksLogSpace bool
-	ReplicaWait   ReplicaWait
+	// Certificates holds those of etcd's files on the replicas' machines.
+	Certificates []replication.Certificate
+	ReplicaWait  ReplicaWait
 	// Orchestration is nil if the orchestrator did not answer or does not know the site.
 	Orchestration *Orchestration
 }
@@ -268,6 +272,9 @@ func newObservedStatus(
 			record.Keyspace = sole.target.getLink().Keyspace
 		}
 	}
+	if sole := newObservedSite(site, settings, record, observation); sole.isRestoredTargetInUse() {
+		record = Record{Keyspace: sole.target.getLink().Keyspace}
+	}
 	undecided := record
 	undecided.Transition = replication.Transition{}
 	f.observedSite, f.applied = newObservedSite(site, settings, record, observation),
@@ -389,6 +396,7 @@ func (c *observedCluster) describeCluster() ClusterStatus {
 		ReadyNodeCount: c.countReadyNodes(), NodeCount: len(c.Endpoints), WriteLatency: c.getWriteLatency(),
 		Revision: c.latest.Visible.Revision, KeyCount: c.latest.KeyCount, LeaseCount: c.latest.LeaseCount,
 		Leader: c.leaderName, UnmanagedClients: c.listUnmanagedClients(),
+		LacksCounts: c.countVoters() == 0 || c.latest.Adapter.LacksCounts,
 	}
 	switch {
 	case len(c.recent) == 0:
@@ -435,6 +443,8 @@ func (f *observedSite) suggestCommand(orchestration *Orchestration) string {
 	case f.isAsyncPrimaryLost():
 		return fmt.Sprintf("bring back cluster %s; only if it is lost for good, %s", f.primary.Name,
 			f.describeOverride(f.standby))
+	case !f.capabilities.TracksHistory && f.configuration.Mode == replication.ModeAsync && !f.primary.hasQuorum():
+		return fmt.Sprintf(`bring back cluster %s; or see "Losing a cluster" in docs/migrate-etcd.md`, f.primary.Name)
 	case orchestration != nil && orchestration.Paused:
 		return "cutover resume"
 	case f.findInstruction() != nil:
@@ -445,6 +455,8 @@ func (f *observedSite) suggestCommand(orchestration *Orchestration) string {
 		return cmp.Or(f.checkStandbyIsErasable(), &refusal{next: commandSeed}).next
 	case f.isRetired():
 		return ""
+	case f.checkMigrationID() != nil:
+		return f.checkMigrationID().next
 	}
 	failed := f.checkMove(f.target)
 	if orchestration == nil && !f.isDetached() {

@@ -87,3 +87,14 @@ func TestLastRecoveryShowsItsTime(t *testing.T) {
 	expectFragments(t, []Site{newSite(healthy, core.SiteState{Record: record})},
 		"Last automatic recovery: detach at epoch 4 (2027-01-15T08:00:00Z)")
 }
+
+func TestPageShowsUnknownKeysAndExpiringCertificates(t *testing.T) {
+	site := newSite(healthy, core.SiteState{})
+	site.Status.Source.LacksCounts = true
+	expectFragments(t, []Site{site}, `<td class="number">0</td><td class="number">-</td>`)
+	var page strings.Builder
+	err := WriteReport(&page, Page{ExpiringCertificates: []string{"the certificate of <b> expires"}})
+	if err != nil || !strings.Contains(page.String(), `role="alert">the certificate of &lt;b&gt; expires`) {
+		t.Errorf("the error is %v and the page\n%s", err, &page)
+	}
+}

@@ -47,6 +47,8 @@ type Page struct {
 	Title, Subtitle string
 	// Alert, if set, is shown above everything else.
 	Alert string
+	// ExpiringCertificates are shown like Alert.
+	ExpiringCertificates []string
 	// Start and End bound the timelines.
 	Start, End time.Time
 	Sites      []Site

@@ -34,6 +34,7 @@ func (t *Table) ServeConnection(ctx context.Context, server *grpcserver.Server, 
 	c := &connection{caller: Caller{Address: conn.RemoteAddr().String()}, stopSignal: make(chan struct{})}
 	c.host, _, _ = net.SplitHostPort(c.caller.Address)
 	c.caller.Identity, c.policy = identity.OmitLimits().String(), identity.NewPolicy()
+	c.isLimitedClient = c.policy != nil && identity.Role == security.RoleClient
 	if t.AdmitsOnlyClients && identity.Role != "" && identity.Role != security.RoleClient {
 		c.policy = access.NewEmptyPolicy(c.caller.Identity)
 	}

@@ -69,6 +69,9 @@ type connection struct {
 	hasOtherLibrary atomic.Bool
 	// hasLibrarySession means that a proxy has carried a session of this module's client library on it.
 	hasLibrarySession atomic.Bool
+	isLimitedClient   bool
+	// isObserver means that the caller is an orchestrator, a bridge or a command, which polls the server's status.
+	isObserver atomic.Bool
 	// abort resets the connection.
 	abort func()
 	// requestClose sends GOAWAY, and closes the connection when its calls have ended. It does not block.
@@ -90,6 +93,13 @@ func (c *connection) drain() {
 // mayHaveEtcdClient is false while c has carried sessions of the client library, and no other call.
 func (c *connection) mayHaveEtcdClient() bool {
 	return c.library.Load() != nil || !c.hasLibrarySession.Load()
+}
+
+// MarkAsObserver stops counting the call's connection as a client's, and reports whether it did. A client with limits
+// is never an observer.
+func (c *Call) MarkAsObserver() bool {
+	c.connection.isObserver.Store(!c.connection.isLimitedClient)
+	return !c.connection.isLimitedClient
 }
 
 func (c *connection) getLibrary() replication.EtcdLibrary {
@@ -138,7 +148,7 @@ func (t *Table) summarizeConnections() (hosts []replication.HostClients, address
 	}
 	counts := map[hostKey]int64{}
 	for c := range t.connections {
-		if !c.mayHaveEtcdClient() {
+		if !c.mayHaveEtcdClient() || c.isObserver.Load() {
 			continue
 		}
 		counts[hostKey{c.host, c.getLibrary(), c.caller.FindGroup(t.rules.Load())}]++
