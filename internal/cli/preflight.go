@@ -71,7 +71,8 @@ func (o *planOptions) reportPreflight(command *cobra.Command, step core.Step) er
 			report.AddRollout(*o.rollout, index, observers[index].GetObservation())
 		}
 		report.Checks = slices.Concat([]core.Check{orchestratorCheck},
-			checkCertificates(listCertificates(credentials, replicas, observers[index])), checkBridges(ctx, site), report.Checks)
+			checkCertificates(listCertificates(credentials, replicas, observers[index])), checkBridges(ctx, site),
+			report.Checks)
 		// With TLS a relay admits only the nodes.
 		if migration.Certs == "" {
 			report.Checks = append(report.Checks,

@@ -102,8 +102,8 @@ in _ns is in nanoseconds.`,
 				}
 			}
 			report := collectStatus(ctx, client, migration, sites, observers)
-			report.ExpiringCertificates = core.ListExpiring(listCertificates(credentials, report.replicas, observers...),
-				report.Time, 0)
+			certificates := listCertificates(credentials, report.replicas, observers...)
+			report.ExpiringCertificates = core.ListExpiring(certificates, report.Time, 0)
 			switch {
 			case ctx.Err() != nil:
 				return nil

@@ -20,6 +20,8 @@ type Certificate struct {
 	Name             string `field:"1" json:"name"`
 	StartUnixSeconds int64  `field:"2" json:"start_unix_seconds"`
 	EndUnixSeconds   int64  `field:"3" json:"end_unix_seconds"`
+	// Process, if set, names the process on whose machine the certificate is a file.
+	Process string `field:"5" json:"process,omitempty"`
 	// IsExternal is true if it belongs to etcd's own PKI.
 	IsExternal bool `field:"4" json:"is_external,omitempty"`
 }
@@ -49,8 +51,9 @@ type bridgeEntry struct {
 
 // AddReport ignores a report that exceeds the table's bounds.
 func (t *BridgeTable) AddReport(now time.Time, report BridgeReport) {
+	hasLongName := func(c Certificate) bool { return len(c.Name)+len(c.Process) > maxReportedNameBytes }
 	if len(report.Name) > maxReportedNameBytes || len(report.Certificates) > maxReportedCertificateCount ||
-		slices.ContainsFunc(report.Certificates, func(c Certificate) bool { return len(c.Name) > maxReportedNameBytes }) {
+		slices.ContainsFunc(report.Certificates, hasLongName) {
 		return
 	}
 	t.mutex.Lock()

@@ -75,7 +75,8 @@ type job struct {
 
 // NewAdapter does not connect yet. dial must add no TLS.
 func NewAdapter(site plan.Site, dial network.DialFunc) *Adapter {
-	a := &Adapter{Files: NewCertificateFiles(site), PollInterval: statusPollInterval, site: site, started: make(chan struct{}),
+	a := &Adapter{Files: NewCertificateFiles(site), PollInterval: statusPollInterval, site: site,
+		started: make(chan struct{}),
 		servers: map[string]*polledServer{}, counted: [2]chan struct{}{make(chan struct{}), make(chan struct{})}}
 	for _, addresses := range [][]string{site.Source.Endpoints, site.Target.Endpoints, site.ListGateways()} {
 		for _, address := range addresses {

@@ -58,24 +58,23 @@ type CertificateFiles struct {
 // NewCertificateFiles reads nothing yet.
 func NewCertificateFiles(site plan.Site) *CertificateFiles { return &CertificateFiles{site: site} }
 
-// ListCertificates names process as the user of each file, unless it is empty.
+// ListCertificates returns them with process as their Process.
 func (c *CertificateFiles) ListCertificates(process string) (certificates []replication.Certificate) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if site := c.site; time.Since(c.readAt) >= fileCacheDuration {
 		c.readAt, c.leaves = time.Now(), map[string]*x509.Certificate{}
-		for _, files := range []plan.TLSFiles{site.Source.TLS, site.Source.PeerTLS, site.Target.TLS, site.Target.PeerTLS,
-			site.GatewayTLS} {
+		for _, files := range []plan.TLSFiles{site.Source.TLS, site.Source.PeerTLS, site.Target.TLS,
+			site.Target.PeerTLS, site.GatewayTLS} {
 			if pair, err := tls.LoadX509KeyPair(files.Cert, files.Key); err == nil {
 				c.leaves[files.Cert] = pair.Leaf
 			}
 		}
 	}
-	if process != "" {
-		process = " on " + process
-	}
 	for path, leaf := range c.leaves {
-		certificates = append(certificates, describeCertificate("file "+path+process, leaf))
+		certificate := describeCertificate("file "+path, leaf)
+		certificate.Process = process
+		certificates = append(certificates, certificate)
 	}
 	return certificates
 }

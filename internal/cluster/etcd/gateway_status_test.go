@@ -53,7 +53,7 @@ func TestAdapterLearnsOfABridgeAndItsFilesThroughAGateway(t *testing.T) {
 	testsupport.WaitUntil(t, time.Minute, "the gateway's status has the bridge's certificate", func() bool {
 		status := adapter.GetGatewayView().Nodes[0].Status
 		return status != nil && len(status.Bridges.Reports) == 1 &&
-			strings.HasSuffix(status.Bridges.Reports[0].Certificates[0].Name, site.Source.PeerTLS.Cert+" on first")
+			strings.HasSuffix(status.Bridges.Reports[0].Certificates[0].Name, site.Source.PeerTLS.Cert)
 	})
 }
 

@@ -52,7 +52,8 @@ func TestInspectionComparesTheSourcesRequestLimitWithTheGateways(t *testing.T) {
 		var i inspection
 		i.members[protocol.Source] = []inspectedMember{{member: &member{}, limits: memberLimits{requestBytes: limit}}}
 		i.checkGatewayLimit()
-		if len(i.findings) != expectedCount || expectedCount > 0 && !strings.Contains(i.findings[0].Message, "gateway") {
+		if len(i.findings) != expectedCount ||
+			expectedCount > 0 && !strings.Contains(i.findings[0].Message, "gateway") {
 			t.Errorf("the limit %d has the findings %+v, expected %d", limit, i.findings, expectedCount)
 		}
 	}

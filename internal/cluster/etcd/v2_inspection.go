@@ -28,8 +28,15 @@ func (i *inspection) inspectV2Target(ctx context.Context) {
 	default:
 		i.pass("leases", "v2 can hold the source's %d leases", len(leaseIDs))
 	}
+	var failures []error
 	for _, address := range i.planned[protocol.Target].Endpoints {
-		i.inspectV2Node(ctx, i.Clients[protocol.Target].v2Nodes[address])
+		if err := i.inspectV2Node(ctx, i.Clients[protocol.Target].v2Nodes[address]); err != nil {
+			failures = append(failures, err)
+		}
+	}
+	if len(failures) > 0 { // The target need not run before its seed.
+		i.warn("target", "the version and the size limit of %d of its nodes are unchecked: %v", len(failures),
+			failures[0])
 	}
 }
 
@@ -45,8 +52,8 @@ func (i *inspection) checkV2Limit(name, flag string, v2Limit int64, getLimit fun
 	i.pass(name, "v2 accepts what the source's %s does", flag)
 }
 
-// inspectV2Node only warns of a node that does not answer, because the target need not run before its seed.
-func (i *inspection) inspectV2Node(ctx context.Context, node *v2Node) {
+// inspectV2Node returns an error if node does not answer.
+func (i *inspection) inspectV2Node(ctx context.Context, node *v2Node) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	// An import copies no free page.
@@ -55,7 +62,7 @@ func (i *inspection) inspectV2Node(ctx context.Context, node *v2Node) {
 	case errors.Is(err, kv.ErrIncompatible):
 		i.fail("identity", "correct the plan", "%s is not usable as a node of the v2 target: %v", node.address, err)
 	case err != nil:
-		i.warn("target", "the version and the size limit of %s are unchecked: %v", node.address, err)
+		return err
 	case own.BuildVersion < version.Version4:
 		i.fail("version", "upgrade it", "node %s supports only feature version %d, expected %d", own.Node,
 			own.BuildVersion, version.Version4)
@@ -67,4 +74,5 @@ func (i *inspection) inspectV2Node(ctx context.Context, node *v2Node) {
 		i.pass("quota", "the source's database of %d bytes fits the limit of node %s, which is %d", size, own.Node,
 			own.MaxDatabaseBytes)
 	}
+	return nil
 }

@@ -43,9 +43,8 @@ func TestStatusTakesARestoredTargetThatTheSiteUses(t *testing.T) {
 		s.runFor(time.Second)
 		pinned, mispinned, served := s.Site, s.Site, s.views
 		pinned.Keyspace, mispinned.Keyspace = 8, 9
-		served[RoleGateway] = []NodeView{
-			{Status: &replication.Status{Serving: true, Site: &replication.Control{Link: replication.Link{Keyspace: 8}}}},
-		}
+		control := &replication.Control{Link: replication.Link{Keyspace: 8}}
+		served[RoleGateway] = []NodeView{{Status: &replication.Status{Serving: true, Site: control}}}
 		view := s.getOrchestratorView()
 		for _, status := range []SiteStatus{
 			DescribeSite(pinned, s.plan.Settings, s.views, view), DescribeSite(s.Site, s.plan.Settings, served, view),
@@ -78,5 +77,16 @@ func TestStatusOfEtcdNamesWhatTheOperatorMustDo(t *testing.T) {
 	f.capabilities.TracksHistory = false
 	if next := f.suggestCommand(nil); !strings.Contains(next, "Losing a cluster") {
 		t.Errorf("without the async primary the next command is %q", next)
+	}
+}
+
+func TestFileThatSeveralProcessesReportHasOneWarning(t *testing.T) {
+	var certificates []replication.Certificate
+	for _, process := range []string{"second", "", "first", "second"} {
+		certificates = append(certificates, replication.Certificate{Name: "of file tls.crt", Process: process})
+	}
+	if warnings := ListExpiring(certificates, time.Now(), 0); len(warnings) != 1 ||
+		!strings.Contains(warnings[0], "tls.crt (on first, second) expires") {
+		t.Errorf("the warnings are %q, expected one that names both processes", warnings)
 	}
 }

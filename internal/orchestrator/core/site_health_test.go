@@ -126,3 +126,13 @@ func TestMoveCountsNoSessionOfAGatewayAsAClient(t *testing.T) {
 	}
 	s.expectOutcome(id, OutcomeDone)
 }
+
+func TestPutsThatFullDisksRefuseAreAnOutage(t *testing.T) {
+	for lastFullNode, expected := range map[string]HealthLevel{"n1": HealthAlert, "n3": HealthOutage} {
+		s := newSimulation(t, 1)
+		s.source.modifyStatus = func(status *replication.Status) {
+			status.IsDiskFull, status.DatabaseBytes, status.MaxDatabaseBytes = status.Node <= lastFullNode, 0, 1
+		}
+		requireHealth(t, s.describeSite(), expected, "")
+	}
+}

@@ -306,8 +306,9 @@ func DescribeSite(
 		Name: site.Name, Keyspace: f.getKeyspace(),
 		Epoch: f.configuration.Epoch, Mode: Unknown, IsMigrating: !f.isStandalone(), IsRetired: f.isRetired(),
 		Link: Unknown, Seed: f.primary.getLink().SeedID, RetainedBytes: f.primary.latest.RetainedBytes,
-		Verified: f.isVerified(), WritesBlocked: f.applied.describeWriteBlock(), Alerts: f.listAlerts(),
-		Source: f.source.describeCluster(), Target: f.target.describeCluster(), EtcdHosts: f.listEtcdHosts(),
+		Verified: f.isVerified(), Alerts: f.listAlerts(),
+		WritesBlocked: cmp.Or(f.applied.describeWriteBlock(), f.applied.primary.describeFullDisks()),
+		Source:        f.source.describeCluster(), Target: f.target.describeCluster(), EtcdHosts: f.listEtcdHosts(),
 		Gateways: f.describeGateways(site.Gateways), Instruction: f.findInstruction(),
 		Orchestration: orchestrator.Orchestration, Next: f.suggestCommand(orchestrator.Orchestration),
 	}
@@ -427,6 +428,18 @@ func (f *observedSite) describeWriteBlock() string {
 		return fmt.Sprintf("cluster %s has confirmed nothing for %s", f.standby.Name, roundDuration(stall))
 	}
 	return ""
+}
+
+// describeFullDisks returns "" unless the cluster refuses every put because each quorum has a full disk. Its nodes then
+// lower their limit to the database's size, or to 1 if that is empty.
+func (c *observedCluster) describeFullDisks() string {
+	fullCount := c.countNodes(func(status *replication.Status) bool { return status.IsDiskFull })
+	if space := c.getSpaceStatus(); len(c.Endpoints)-fullCount >= c.getQuorumSize() ||
+		!space.IsDatabaseFull() && space.MaxDatabaseBytes != 1 {
+		return ""
+	}
+	return fmt.Sprintf("cluster %s refuses puts, because %d of its %d disks are full", c.Name, fullCount,
+		len(c.Endpoints))
 }
 
 // countUnacknowledgedRevisions does not count the revisions that a revision bump has skipped.
