@@ -6,12 +6,11 @@ These open bugs were listed in the README without a test. Each now has an expect
 |---|---|---|
 | E5 | An override must skip the revisions that it may lose, and etcd cannot. | Destroys the modelled source, and submits the override. |
 | E10 | The former primary's history does not tell an unacknowledged write from one that bypassed the gateways. | Forces a rollback while a put waits for its replay. |
-| E11 | The inspection reads only a member's command line. | Inspects a member that has `--config-file`. The row's other omissions have no test. |
+| E11 | The inspection reads only a member's command line. | Inspects a member that has flags. Bypassing clients have no test. |
 | O6 | A client keeps the topology only in memory. | Restarts a modelled client after it has followed a migration. |
 | O7 | A bake counts the site's expiries, whichever group's move caused them. | Ends a lease 5 s after the first group's bake. |
 | O15 | A watch stream opens its session once, with the group of that moment. | Changes the rules under an open stream. |
 | O17 | A client that reaches a node before its gateway does returns to the gateways at a paced rate. | Counts the direct clients among 60 modelled ones. |
-| The last backup's metric | A node sets it when it has written the last block, and hears nothing of the file. | Fails the client's save after that block. |
 
 The simulated bulk write of `TestKnownIssueSlowReplayDelaysEveryClient` is a delay of the primary's watches. It shows that other clients wait, and not how long a real delete takes.
 

@@ -13,6 +13,7 @@ would double those of every bridge. A v1 node omits an address that is neither a
 
 **Cost.** After a change, a bridge polls the planned nodes as well.
 
-**What remains.** A bridge that starts with only removed nodes has nobody to ask, and counts as a stopped one.
+**What remains.** A bridge that starts with only removed nodes has nobody to ask, and counts as a stopped one,
+for which [`preflight` fails](../bridge-reports.md).
 
 **Test.** `cluster` TestViewListsChangedVotersUnlessItUsesAliases; `test/membership` TestEveryNodeIsReplaced.

@@ -6,6 +6,6 @@
 
 **Cause.** That identity was reloaded without being given to the exporter, which also held only one.
 
-**Fix.** The exporter holds every identity that the process follows, and shows the first to expire and any failure. `preflight` still does not warn, because nobody dials such a bridge.
+**Fix.** The exporter holds every identity that the process follows, and shows the first to expire and any failure. `preflight` learns of it through the [bridge's reports](../bridge-reports.md).
 
 **Test.** `TestEtcdSiteReportsAnInvalidIdentityBesideAValidOne` in `internal/cli`.

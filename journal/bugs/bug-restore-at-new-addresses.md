@@ -15,7 +15,8 @@ only copy.
 **Cost.** The log format, as for [provisional plans](../provisional-plans.md).
 
 **What remains.** While the source does not answer, a target with another keyspace id looks the same as a wrong plan
-beside a lost source. `status` then still reports blocked writes, and names the restore and the remedy.
+beside a lost source. `status` takes it if the plan pins that id, or a gateway of the plan serves it. Otherwise it still reports blocked
+writes, and names the restore and the remedy: the two cases then give the same answers, and accepting the target would show a lost site as healthy.
 
 **Test.** `core` TestMigratingPrimaryGetsOnlyNewAddressesAfterARestore and
-TestStatusWithoutAnOrchestratorShowsARestoredTarget.
+TestStatusWithoutAnOrchestratorShowsARestoredTarget and TestStatusTakesARestoredTargetThatTheSiteUses.
