@@ -69,6 +69,16 @@ func TestRecoverWithoutOrchestratorLeavesTheMigration(t *testing.T) {
 	f.requireOutput(true, "^later", "kv", "get", "key", f.planFlag)
 }
 
+func TestRecoverWithoutOrchestratorSaysHowToUseARunningStandby(t *testing.T) {
+	f := startInitFixture(t)
+	f.waitForOutput(true, "", "seed", f.planFlag)
+	append(f.orchestrators, f.source...).Kill()
+	override := []string{"recover", "--primary=target", "--destroyed=source", "--without-orchestrator", f.planFlag}
+	f.waitForOutput(false, "restart all its nodes first", override...)
+	f.target.Kill()()
+	f.waitForOutput(true, "cluster target is the standalone primary", override...)
+}
+
 func TestRecoverRefusesInvalidFlags(t *testing.T) {
 	f := initFixture{T: t}
 	f.requireOutput(false, "primary discard", "recover")

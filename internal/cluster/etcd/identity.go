@@ -48,8 +48,8 @@ func (s Site) CheckTargetIsNoPrimary(ctx context.Context) error {
 	}
 	state, err := protocol.ParseState(protocol.Target, response)
 	if err == nil && state.IsPrimary() {
-		err = fmt.Errorf("%w: the target is the primary of epoch %d of a migration; check that the plan names the "+
-			"right clusters, and stop the target only if its data is disposable", protocol.ErrRefused,
+		err = fmt.Errorf("%w: the target is the primary of epoch %d of a migration, which needs no init to continue; "+
+			"for a new one, check that the plan names the right clusters", protocol.ErrRefused,
 			state.Epoch.GetDecidedEpoch())
 	}
 	return err

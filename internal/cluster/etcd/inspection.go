@@ -254,7 +254,11 @@ func (i *inspection) compareHashes(ctx context.Context, side protocol.Side) erro
 	hashed, leader := splitLargeLeader(i.members[side])
 	var first *pb.HashKVResponse
 	for _, inspected := range hashed {
-		hash, err := inspected.readHash(ctx, revision)
+		var hash *pb.HashKVResponse
+		err := inspected.runWithWatchdog(ctx, func(ctx context.Context) (err error) {
+			hash, err = inspected.readHash(ctx, revision)
+			return err
+		})
 		first = cmp.Or(first, hash)
 		isDifferent := errors.Is(err, rpctypes.ErrGRPCFutureRev)
 		switch {
@@ -306,7 +310,14 @@ func haveEqualKeys(ctx context.Context, leader, follower *member, revision int64
 	if header, err := leader.readHeaderWithTimeout(ctx); err != nil || header.Revision < revision {
 		return false, err
 	}
-	return compareKeys(ctx, pb.NewKVClient(leader), pb.NewKVClient(follower), revision)
+	var isEqual bool
+	err := leader.runWithWatchdog(ctx, func(ctx context.Context) error {
+		return follower.runWithWatchdog(ctx, func(ctx context.Context) (err error) {
+			isEqual, err = compareKeys(ctx, pb.NewKVClient(leader), pb.NewKVClient(follower), revision)
+			return err
+		})
+	})
+	return isEqual, err
 }
 
 func (m *member) readHeaderWithTimeout(ctx context.Context) (*pb.ResponseHeader, error) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/zorvanne/cutover/internal/base/snapshot"
@@ -167,7 +168,7 @@ func (c *Connections) checkStandbyVersion(ctx context.Context) error {
 	return nil
 }
 
-// SaveSnapshot is Director.PublishSnapshot with a new file at path, which it removes after an error.
+// SaveSnapshot is Director.PublishSnapshot with a new file at path, which appears only once it is the seed's.
 func (c *Connections) SaveSnapshot(ctx context.Context, path string, options SnapshotOptions) (SavedSnapshot, error) {
 	destroyed := options.Destroyed
 	isDestroyed := [2]bool{c.planned[0].Name == destroyed, c.planned[1].Name == destroyed}
@@ -180,13 +181,15 @@ func (c *Connections) SaveSnapshot(ctx context.Context, path string, options Sna
 			return SavedSnapshot{}, err
 		}
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
-	if errors.Is(err, os.ErrExist) {
-		err = fmt.Errorf("%w; nothing changed; next: restore that file if it is the open seed's, or name another", err)
+	if _, err := os.Lstat(path); err == nil {
+		return SavedSnapshot{}, fmt.Errorf("%s: %w; nothing changed; next: restore that file if it is the open "+
+			"seed's, or name another", path, os.ErrExist)
 	}
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*.part")
 	if err != nil {
 		return SavedSnapshot{}, err
 	}
+	defer os.Remove(file.Name())
 	defer file.Close()
 	director := &Director{Site: c.Site}
 	saved, err := director.PublishSnapshot(ctx, isDestroyed, func(primary protocol.Side) (int64, error) {
@@ -201,8 +204,11 @@ func (c *Connections) SaveSnapshot(ctx context.Context, path string, options Sna
 			"%w; next: start it with its data; or, if that is lost or it has never run, add --destroyed %s", err,
 			c.planned[unchecked.Standby].Name)
 	}
+	if err == nil {
+		err = os.Rename(file.Name(), path)
+	}
 	if err != nil {
-		return SavedSnapshot{}, errors.Join(err, os.Remove(path))
+		return SavedSnapshot{}, err
 	}
 	saved.EtcdVersion = c.getEtcdVersion(saved.Standby.GetOther())
 	return saved, nil

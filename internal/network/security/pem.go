@@ -77,5 +77,6 @@ func ParseKeyPair(name string, certificate, key []byte) (tls.Certificate, error)
 	if _, err := decodeBlocks(name, certificate); err != nil {
 		return tls.Certificate{}, err
 	}
-	return tls.X509KeyPair(certificate, key)
+	return tls.X509KeyPair(bytes.TrimPrefix(certificate, []byte(byteOrderMark)),
+		bytes.TrimPrefix(key, []byte(byteOrderMark)))
 }

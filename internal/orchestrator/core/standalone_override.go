@@ -56,6 +56,10 @@ func NewStandaloneTakeover(
 	switch {
 	case isOverridden && !f.needsLongerLockDelay(cluster, step):
 		return nil, nil
+	case !isOverridden && control.IsUsable() && !control.IsPrimary(cluster.Name) &&
+		!other.latest.Control.IsPrimary(other.Name):
+		return nil, fmt.Errorf("cluster %s runs as the standby, expected it to be unproven or fenced; restart all its "+
+			"nodes first", cluster.Name)
 	case !isOverridden && (!control.HoldsCopy() || control.IsUsable()):
 		return nil, fmt.Errorf("cluster %s is %s, expected unproven or fenced", cluster.Name,
 			describePhase(cluster.latest))
