@@ -49,6 +49,8 @@ type Bridge struct {
 	isSending atomic.Bool
 	// isVerified is indexed by the standby. It is true from a verifyPrimary until an error, as a restart would cause.
 	isVerified [2]bool
+	// newLeases is indexed by the standby.
+	newLeases [2]leaseQueue
 }
 
 // Mirror replays the other cluster's revisions on standby whenever that is the standby, until ctx ends.
@@ -156,6 +158,9 @@ func (b *Bridge) sendReplays(ctx context.Context, standby protocol.Side, mirror 
 	primary := b.Clusters[standby.GetOther()]
 	reader := primary.OpenMirrorReader(ctx, mirror.GetPosition())
 	defer reader.Close()
+	// Another bridge may have replayed the grants before this mirror, and the last ones may stay unconfirmed.
+	b.newLeases[standby].markIncomplete()
+	defer b.newLeases[standby].markIncomplete()
 	countKeys, leases := newKeyCounter(ctx, primary), &leasePreparer{Site: b.Site, standby: standby}
 	var unadded []protocol.Revision
 	progressTime := b.Clock.GetTime()
@@ -180,6 +185,7 @@ func (b *Bridge) sendReplays(ctx context.Context, standby protocol.Side, mirror 
 		if err := mirror.Observe(to, b.Clock.GetTime()); err != nil {
 			return err
 		}
+		b.newLeases[standby].addLeases(mirror.GetAppliedGrants())
 		if mirror.IsIdle() || mirror.GetPosition() > position {
 			progressTime = b.Clock.GetTime()
 		}
@@ -230,7 +236,9 @@ func (b *Bridge) MaintainLeases(ctx context.Context, standby protocol.Side) {
 	var schedule protocol.RenewalSchedule
 	b.repeatTask(ctx, standby, renewalInterval, func() error {
 		for {
+			readTime := b.Clock.GetTime()
 			state, err := b.ReadState(ctx, standby, 0)
+			schedule.Observe(state, readTime, b.Rank, b.Rank > 0 && !b.isSending.Load())
 			if err != nil || state.Epoch.Number == 0 || state.IsReverted {
 				return cmp.Or(err, state.CheckOwn()) // The cluster is no standby of this migration.
 			}

@@ -22,6 +22,8 @@ const (
 	maxStreamCount = 1024
 	// streamIdleTimeout therefore ends the streams that only a past burst has needed.
 	streamIdleTimeout = time.Second
+	// blockedOpenDelay is for how long a stream opens before it counts as held by the member's limit.
+	blockedOpenDelay = 50 * time.Millisecond
 	// overdueCheckDelay is for how long a renewal is unanswered before its lease is inspected for an overdueHandler.
 	overdueCheckDelay = 200 * time.Millisecond
 	// unanswered is no TTL.
@@ -70,12 +72,12 @@ func (s *renewalStream) receiveAnswers() {
 	}
 }
 
-// streamPool holds a member's idle streams. Invariant: it has none while openingCount is positive. gRPC delays a new
+// streamPool holds a member's idle streams. Invariant: it has none while blockedCount is positive. gRPC delays a new
 // stream at the member's limit of concurrent streams, and an idle one would never free its share of that.
 type streamPool struct {
 	mutex        sync.Mutex
 	idleStreams  []*renewalStream
-	openingCount int
+	blockedCount int
 }
 
 // takeStream returns an idle stream that has not ended, or else the result of open.
@@ -90,18 +92,33 @@ func (p *streamPool) takeStream(open func() (*renewalStream, error)) (*renewalSt
 			return stream, nil
 		}
 	}
-	p.openingCount++
+	// Under load some stream is always opening. If that ended the released ones, most renewals would need a new one.
+	isOpen, isBlocked := false, false
+	timer := time.AfterFunc(blockedOpenDelay, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if isBlocked = !isOpen; isBlocked {
+			p.blockedCount++
+			for _, idle := range p.idleStreams {
+				idle.cancel(nil)
+			}
+			p.idleStreams = nil
+		}
+	})
 	p.mutex.Unlock()
 	stream, err := open()
+	timer.Stop()
 	p.mutex.Lock()
-	p.openingCount--
+	if isOpen = true; isBlocked {
+		p.blockedCount--
+	}
 	return stream, err
 }
 
 func (p *streamPool) releaseStream(stream *renewalStream) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.openingCount > 0 || len(p.idleStreams) == maxStreamCount {
+	if p.blockedCount > 0 || len(p.idleStreams) == maxStreamCount {
 		stream.cancel(nil)
 		return
 	}

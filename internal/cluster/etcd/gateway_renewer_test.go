@@ -88,10 +88,16 @@ func TestSlowRenewalOfALeaseWithTimeLeftIsNotInspected(t *testing.T) {
 	close(member.revoked)
 	group.Wait()
 
-	renewer := newRenewer(t.Context(), nil, nil)
+	var handler overdueHandler
+	renewer := newRenewer(t.Context(), func(ctx context.Context, leaseIDs []int64) ([]int64, error) {
+		handler, _ = ctx.Value(overdueHandlerKey{}).(overdueHandler)
+		return leaseIDs, nil
+	}, nil)
+	_, err := renewer.Renew(t.Context(), []int64{4})
+	testsupport.RequireNoError(t, err)
 	renewer.recordHint(1, true, scriptedTTL, time.Now())
 	renewer.recordHint(2, true, 1, time.Now())
-	if renewer.mayExpireSoon(1) || !renewer.mayExpireSoon(2) || !renewer.mayExpireSoon(3) {
+	if handler.isSuspect(1) || !handler.isSuspect(2) || !handler.isSuspect(3) {
 		t.Error("expected only the lease with 1 s left and the unknown one to need an inspection")
 	}
 }
@@ -127,4 +133,24 @@ func TestStreamsOfAPastBurstAreClosed(t *testing.T) {
 			t.Errorf("%d streams are idle, expected only the one in use to stay open", len(pool.idleStreams))
 		}
 	})
+}
+
+func TestOnlyABlockedOpeningEndsReleasedStreams(t *testing.T) {
+	for delay, expectsEnd := range map[time.Duration]bool{blockedOpenDelay / 2: false, 2 * blockedOpenDelay: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var pool streamPool
+			var released, later renewalStream
+			released.ctx, released.cancel = context.WithCancelCause(t.Context())
+			later.ctx, later.cancel = context.WithCancelCause(t.Context())
+			_, _ = pool.takeStream(func() (*renewalStream, error) {
+				pool.releaseStream(&released)
+				time.Sleep(delay)
+				return nil, nil
+			})
+			if pool.releaseStream(&later); (released.ctx.Err() != nil) != expectsEnd || later.ctx.Err() != nil {
+				t.Errorf("after an opening of %v the streams have the errors %v and %v; expected the first: %t", delay,
+					released.ctx.Err(), later.ctx.Err(), expectsEnd)
+			}
+		})
+	}
 }

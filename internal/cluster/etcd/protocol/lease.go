@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 )
@@ -129,60 +128,3 @@ func ParseLeases(response *pb.TxnResponse) ([]Lease, error) {
 	slices.SortStableFunc(leases, func(a, b Lease) int { return cmp.Compare(a.TTL, b.TTL) })
 	return leases, nil
 }
-
-// RenewalSchedule says when a bridge renews each lease of a standby. A late renewal costs a new seed, never data.
-// The zero value has no leases.
-type RenewalSchedule struct {
-	leases map[int64]scheduledLease
-}
-
-type scheduledLease struct {
-	id int64
-	// deadline is a guess until the first renewal.
-	dueTime, deadline time.Duration
-}
-
-// SetLeases takes the standby's anchors at now. It forgets every other lease, and a new one is due at once.
-func (s *RenewalSchedule) SetLeases(leases []Lease, now time.Duration) {
-	previous := s.leases
-	s.leases = make(map[int64]scheduledLease, len(leases))
-	for _, lease := range leases {
-		scheduled, found := previous[lease.ID]
-		if !found {
-			scheduled = scheduledLease{id: lease.ID, dueTime: now, deadline: now + convertTTL(lease.TTL)}
-		}
-		s.leases[lease.ID] = scheduled
-	}
-}
-
-// ListDue returns the ids of at most maxCount leases that need a renewal at now, those with the earliest deadlines.
-func (s *RenewalSchedule) ListDue(now time.Duration, maxCount int) []int64 {
-	var dueLeases []scheduledLease
-	for _, lease := range s.leases {
-		if lease.dueTime <= now {
-			dueLeases = append(dueLeases, lease)
-		}
-	}
-	slices.SortFunc(dueLeases, func(a, b scheduledLease) int {
-		return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.id, b.id))
-	})
-	dueIDs := make([]int64, min(len(dueLeases), maxCount))
-	for index := range dueIDs {
-		dueIDs[index] = dueLeases[index].id
-	}
-	return dueIDs
-}
-
-// RecordRenewal takes the TTL with which the standby answered a renewal that was sent at sendTime. It forgets a lease
-// that the standby lacks, until the next SetLeases.
-func (s *RenewalSchedule) RecordRenewal(leaseID, ttl int64, sendTime time.Duration) {
-	if ttl == 0 {
-		delete(s.leases, leaseID)
-		return
-	}
-	duration := convertTTL(ttl)
-	s.leases[leaseID] = scheduledLease{id: leaseID, dueTime: sendTime + duration/4, deadline: sendTime + duration}
-}
-
-// convertTTL caps ttl at 68 years, because a time plus etcd's longest TTL can overflow.
-func convertTTL(ttl int64) time.Duration { return time.Duration(min(ttl, math.MaxInt32)) * time.Second }

@@ -38,6 +38,8 @@ type Mirror struct {
 	windowBytes  int
 	sentCount    int
 	isOvertaken  bool
+	// appliedGrants are those of the replays that the last Observe has confirmed.
+	appliedGrants []Lease
 	// term is 0, or one that the standby had reached while it still followed the link. lastTerm is that of the last
 	// state, which only the next one can confirm.
 	term, lastTerm uint64
@@ -73,6 +75,9 @@ func (m *Mirror) IsIdle() bool { return len(m.window) == 0 }
 
 // IsOvertaken reports whether another bridge has replayed a revision before this one had read it.
 func (m *Mirror) IsOvertaken() bool { return m.isOvertaken }
+
+// GetAppliedGrants returns the leases of the replays that the last Observe has confirmed.
+func (m *Mirror) GetAppliedGrants() []Lease { return m.appliedGrants }
 
 // HasRoom reports whether Add may be called. A mirror that has reached a handover takes nothing more.
 func (m *Mirror) HasRoom() bool { return m.windowBytes < WindowBytes && !m.lastCursor.IsClosed }
@@ -128,13 +133,14 @@ func (m *Mirror) Observe(standby State, now time.Duration) error {
 	if m.term != m.lastTerm {
 		m.sentCount = 0 // The standby drops the proposals of an earlier term.
 	}
-	m.term, m.lastTerm = m.lastTerm, standby.Term
+	m.term, m.lastTerm, m.appliedGrants = m.lastTerm, standby.Term, nil
 	if position <= m.position {
 		return nil
 	}
 	appliedCount := min(int(position-m.position), len(m.window))
 	for _, replay := range m.window[:appliedCount] {
 		m.windowBytes -= proto.Size(replay.Transaction)
+		m.appliedGrants = append(m.appliedGrants, replay.Grants...)
 	}
 	m.window, m.sentCount = m.window[appliedCount:], max(m.sentCount-appliedCount, 0)
 	m.position, m.progressTime = position, now
