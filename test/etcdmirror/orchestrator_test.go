@@ -117,7 +117,7 @@ func (l *leader) getObservation() (observation core.Observation) {
 		for index, gateway := range l.processes[:len(l.gateways)] {
 			if l.now >= gateway.pausedUntil && !l.hidesGateways {
 				ages := [2]time.Duration{l.now - gateway.contactTimes[0], l.now - gateway.contactTimes[1]}
-				gateways = append(gateways, etcd.GatewayStatus{ContactAge: ages,
+				gateways = append(gateways, etcd.GatewayStatus{ContactAge: ages, Epoch: l.gateways[index].GetEpoch(),
 					Waits:           new(l.gateways[index].GetWaits()),
 					IsQuorumRunning: [2]bool{gateway.isElecting(protocol.Source), gateway.isElecting(protocol.Target)}})
 			}

@@ -94,6 +94,13 @@ func (m *Monitor) DescribeWithGateways(side protocol.Side, gateways []GatewaySta
 	status := m.view.describeCluster(side, now)
 	if sender, epoch := m.view.findSender(); epoch.IsSync() {
 		status.Lag = min(status.Lag, max(m.view.getProvenLag(now), getLongestWait(gateways, sender.GetOther())))
+		for _, gateway := range gateways {
+			// Clients would lose their leases, although the mirror has no lag.
+			if side == sender && gateway.Epoch.Primary == side && gateway.Waits != nil &&
+				gateway.reachesCluster(side.GetOther()) {
+				status.Lag = max(status.Lag, gateway.Waits.Renewal)
+			}
+		}
 	}
 	if len(gateways) == 0 {
 		status.Adapter.GatewayProblem, status.Adapter.LacksGatewayReports = "no gateway answers", true

@@ -22,6 +22,9 @@ const (
 	maxDrainAge = 500 * time.Millisecond
 	// generationTimeout outlasts the restart of a bridge, or an election.
 	generationTimeout = 5 * time.Second
+	// passChunkCount is the number of leases that a pass over all of them renews at once. Clients' calls wait behind no
+	// more than that, and a slow cluster slows the pass. See journal/etcd-lease-load.md.
+	passChunkCount = 512
 )
 
 // Director executes the orchestrator's commands. Any number can run at once, and any command may follow an error.
@@ -178,6 +181,9 @@ func (d *Director) doWork(ctx context.Context, work protocol.Work, epoch protoco
 	case protocol.WorkCheckMembers:
 		_, _, err := d.readIdleState(ctx, epoch.Primary.GetOther())
 		return err
+	case protocol.WorkCheckRenewal:
+		_, err := d.Clusters[epoch.Primary.GetOther()].Renew(ctx, []int64{protocol.AbsentLeaseID})
+		return err
 	case protocol.WorkPrepareTakeover:
 		return d.prepareTakeover(ctx, epoch)
 	case protocol.WorkProveStandby:
@@ -270,16 +276,22 @@ func (d *Director) renewAllLeases(ctx context.Context, side protocol.Side) (unco
 	if err != nil {
 		return uncovered, err
 	}
-	slices.Reverse(leases)
-	leaseIDs := make([]int64, len(leases))
-	for index, lease := range leases {
-		leaseIDs[index] = lease.ID
-	}
-	ttls, err := d.Clusters[side].Renew(ctx, leaseIDs)
-	for index, ttl := range ttls {
-		if ttl != 0 && ttl < leases[index].TTL {
-			return leases[index], err
+	// Equal TTLs keep the order in which the bridges renew after a seal, so no lease is first here and last there.
+	slices.SortStableFunc(leases, func(a, b protocol.Lease) int { return cmp.Compare(b.TTL, a.TTL) })
+	for chunk := range slices.Chunk(leases, passChunkCount) {
+		leaseIDs := make([]int64, len(chunk))
+		for index, lease := range chunk {
+			leaseIDs[index] = lease.ID
+		}
+		ttls, err := d.Clusters[side].Renew(ctx, leaseIDs)
+		if err != nil {
+			return uncovered, err
+		}
+		for index, ttl := range ttls {
+			if ttl != 0 && ttl < chunk[index].TTL && uncovered.TTL == 0 {
+				uncovered = chunk[index]
+			}
 		}
 	}
-	return uncovered, err
+	return uncovered, nil
 }

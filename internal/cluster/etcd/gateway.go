@@ -24,6 +24,10 @@ var ErrUnknownOutcome = errors.New("the outcome of the write is unknown")
 // ErrNotSent is the error of a call that a Cluster has not sent, because no member can answer.
 var ErrNotSent = status.Error(codes.Unavailable, "no member of the etcd cluster answers linearizable reads")
 
+// watchReopenDuration is for how long an epoch holds compactions. Every gateway reopens its watch in a new epoch, and a
+// compaction that overtook it would end all of its clients' watches.
+const watchReopenDuration = time.Second
+
 // errRetry means that an attempt had no effect that forbids another.
 var errRetry = errors.New("the epoch has changed")
 
@@ -45,6 +49,8 @@ type Gateway struct {
 	lastEvent *mvccpb.Event
 	// oldestWait and bulkWait are for GetWaits.
 	oldestWait, bulkWait awaitedRevision
+	// renewalWaits is indexed by the standby.
+	renewalWaits [2]renewalWait
 	// bulkDeadline is when the replay of every bulk write should have ended.
 	bulkDeadline time.Duration
 	// watchedRevision is the highest that a watch of all keys has read.
@@ -78,23 +84,30 @@ func (g *Gateway) repeatAttempt(ctx context.Context, attempt func(protocol.Epoch
 
 // waitForVisibility reports whether clients may see what the primary of epoch held at revision.
 func (g *Gateway) waitForVisibility(ctx context.Context, epoch protocol.Epoch, revision int64) bool {
+	_, isVisible := g.waitForRevisions(ctx, epoch, revision, revision)
+	return isVisible
+}
+
+// waitForRevisions is waitForVisibility for a result that the primary held at each revision from first through last.
+// It returns one of them that clients may see, and that is no lower than any which was visible before the request.
+func (g *Gateway) waitForRevisions(ctx context.Context, epoch protocol.Epoch, first, last int64) (int64, bool) {
 	if !epoch.IsSync() {
-		return true
+		return last, true
 	}
-	for awaited := (awaitedRevision{epoch, revision, g.Clock.GetTime()}); ; {
+	for awaited := (awaitedRevision{epoch, first, g.Clock.GetTime()}); ; {
 		for _, side := range []protocol.Side{epoch.Primary.GetOther(), epoch.Primary} {
 			if side == epoch.Primary && g.GetEpoch() == epoch {
 				continue // The primary can decide only in a later epoch.
 			}
 			state, err := g.observeState(ctx, side, 0)
-			if verdict := protocol.CheckVisibility(epoch, revision, state); err == nil &&
+			if verdict := protocol.CheckVisibility(epoch, first, state); err == nil &&
 				verdict != protocol.VerdictWait {
-				return verdict == protocol.VerdictRelease
+				return protocol.GetReleasedRevision(epoch, first, last, state), verdict == protocol.VerdictRelease
 			}
 		}
 		g.recordWait(&g.oldestWait, awaited)
 		if g.Clock.Sleep(ctx, pollInterval) != nil {
-			return false
+			return 0, false
 		}
 	}
 }
@@ -173,26 +186,32 @@ func (g *Gateway) executeFenced(ctx context.Context, epoch protocol.Epoch,
 	return response, nil
 }
 
-// executeRead returns the response to a read-only transaction once that may be exposed.
-func (g *Gateway) executeRead(ctx context.Context, epoch protocol.Epoch,
-	request *pb.TxnRequest,
+// executeRead returns the response to a read-only transaction once that may be exposed. getFirstRevision gives the
+// revision since which the exposed part of the wrapped response has been true.
+func (g *Gateway) executeRead(ctx context.Context, epoch protocol.Epoch, request *pb.TxnRequest,
+	getFirstRevision func(*pb.TxnResponse) int64,
 ) (*pb.TxnResponse, error) {
 	minRevision := g.GetVisibleRevision()
 	response, err := g.Clusters[epoch.Primary].Txn(ctx, protocol.WrapRead(request))
 	if err != nil {
 		return nil, g.confirmResult(ctx, epoch, err)
 	}
+	firstRevision := getFirstRevision(response)
 	readEpoch, err := protocol.UnwrapRead(epoch.Primary, g.Migration, response)
 	if err != nil || readEpoch != epoch || !g.checkRevision(epoch.Primary, response.Header.Revision, minRevision) {
 		_, _ = g.observeState(ctx, epoch.Primary, 0) // PollEpoch finds the new epoch too, but later.
 		return nil, errRetry
 	}
-	if isVisible := g.waitForVisibility(ctx, epoch, response.Header.Revision); !isVisible {
+	var released int64
+	var isVisible bool
+	if released, isVisible = g.waitForRevisions(ctx, epoch, firstRevision, response.Header.Revision); !isVisible {
 		return nil, errRetry
 	}
-	g.recordRelease(response.Header.Revision)
+	g.recordRelease(released)
 	return response, nil
 }
+
+func getHeaderRevision(response *pb.TxnResponse) int64 { return response.Header.Revision }
 
 // Txn executes a client's transaction. A range, put or delete is a transaction of one operation.
 func (g *Gateway) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
@@ -204,7 +223,7 @@ func (g *Gateway) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespo
 	var response *pb.TxnResponse
 	err = g.repeatAttempt(ctx, func(epoch protocol.Epoch, _ Cluster) (err error) {
 		if protocol.IsReadOnly(request) {
-			response, err = g.executeRead(ctx, epoch, request)
+			response, err = g.executeRead(ctx, epoch, request, getHeaderRevision)
 			return err
 		}
 		response, err = g.executeFenced(ctx, epoch, protocol.Wrap(g.Migration, epoch, request))
@@ -224,6 +243,7 @@ func (g *Gateway) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespo
 
 // Compact compacts both clusters at revision, once the mirror has passed it.
 func (g *Gateway) Compact(ctx context.Context, revision int64) error {
+	start := g.Clock.GetTime()
 	return g.repeatAttempt(ctx, func(epoch protocol.Epoch, primary Cluster) error {
 		state, err := g.confirmEpoch(ctx, epoch, 0)
 		if err != nil {
@@ -231,6 +251,9 @@ func (g *Gateway) Compact(ctx context.Context, revision int64) error {
 		}
 		if revision > state.Revision {
 			return rpctypes.ErrGRPCFutureRev
+		}
+		if epoch.Number != 0 && max(g.getEpochAge(), g.Clock.GetTime()-start) < watchReopenDuration {
+			return errRetry
 		}
 		standby := epoch.Primary.GetOther()
 		if epoch.HasLink() {

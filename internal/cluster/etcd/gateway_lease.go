@@ -202,7 +202,7 @@ func (g *Gateway) Renew(ctx context.Context, leaseIDs []int64) ([]int64, error) 
 		ttls, err = primary.Renew(ctx, renewedIDs)
 		standbyTTLs, anchorTTLs := ttls, ttls
 		if err == nil && epoch.IsSync() {
-			standbyTTLs, err = g.Clusters[epoch.Primary.GetOther()].Renew(ctx, renewedIDs)
+			standbyTTLs, err = g.renewOnStandby(ctx, epoch, renewedIDs)
 		}
 		if err == nil && epoch.RequiresAnchors() {
 			anchorTTLs, err = g.confirmAnchors(ctx, epoch, leaseIDs)
@@ -231,7 +231,12 @@ func (g *Gateway) confirmAnchors(ctx context.Context, epoch protocol.Epoch, leas
 	if err != nil {
 		return nil, err
 	}
-	response, err := g.executeRead(ctx, epoch, protocol.NewAnchorsRequest(leaseIDs[lastIndex:]))
+	// A live lease need not wait for the replay of later writes, which takes seconds for a large delete.
+	getFirstRevision := protocol.GetUnchangedSince
+	if lastIndex > 0 {
+		getFirstRevision = getHeaderRevision // It covers the earlier reads too.
+	}
+	response, err := g.executeRead(ctx, epoch, protocol.NewAnchorsRequest(leaseIDs[lastIndex:]), getFirstRevision)
 	if err != nil {
 		return nil, err
 	}

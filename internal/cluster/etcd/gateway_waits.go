@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"context"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -13,6 +14,8 @@ const (
 	bulkKeyCount = 10_000
 	// maxReplayTimePerKey is ten times the measured one. A mirror that takes longer has stopped.
 	maxReplayTimePerKey = 100 * time.Microsecond
+	// renewalRetryGap is for how long a renewal that the standby has failed still waits, until its next attempt.
+	renewalRetryGap = 4 * idleInterval
 )
 
 // ConfirmationWaits says for how long a gateway has waited for the standby. Each is 0 if nothing waits.
@@ -22,6 +25,42 @@ type ConfirmationWaits struct {
 	// BulkWrite is the same among the revisions of at least bulkKeyCount keys, while their replay may last. A revision
 	// counts as one while the primary's watch has not delivered it, because no bridge can have it either.
 	BulkWrite time.Duration
+	// Renewal is for how long renewals have waited while the standby has completed none. Only its leader can, so a
+	// stall of that member need not delay the mirror.
+	Renewal time.Duration
+}
+
+// renewalWait follows a gateway's renewals on the standby.
+type renewalWait struct {
+	callCount int
+	// start is the later of the first call and the last success. retryDeadline is 0 after a success.
+	start, retryDeadline time.Duration
+}
+
+func (w renewalWait) isActive(now time.Duration) bool {
+	return w.callCount > 0 || now < w.retryDeadline
+}
+
+// renewOnStandby is Cluster.Renew on the standby of epoch, and counts for ConfirmationWaits.Renewal.
+func (g *Gateway) renewOnStandby(ctx context.Context, epoch protocol.Epoch, leaseIDs []int64) ([]int64, error) {
+	standby := epoch.Primary.GetOther()
+	wait := &g.renewalWaits[standby]
+	g.mutex.Lock()
+	if now := g.Clock.GetTime(); !wait.isActive(now) {
+		wait.start = now
+	}
+	wait.callCount++
+	g.mutex.Unlock()
+	ttls, err := g.Clusters[standby].Renew(ctx, leaseIDs)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	wait.callCount--
+	if now := g.Clock.GetTime(); err == nil {
+		wait.start, wait.retryDeadline = now, 0
+	} else {
+		wait.retryDeadline = now + renewalRetryGap
+	}
+	return ttls, err
 }
 
 // awaitedRevision is one that the primary of epoch has returned at start. It outlasts a call that gives up.
@@ -42,11 +81,15 @@ func (g *Gateway) GetWaits() ConfirmationWaits {
 		return g.Clock.GetTime() - awaited.start
 	}
 	waits := ConfirmationWaits{Oldest: getAge(g.oldestWait)}
-	switch position, isFollowing := g.sides[g.epoch.Primary.GetOther()].state.GetPosition(g.epoch); {
+	standby, now := g.epoch.Primary.GetOther(), g.Clock.GetTime()
+	if wait := g.renewalWaits[standby]; g.epoch.IsSync() && wait.isActive(now) {
+		waits.Renewal = now - wait.start
+	}
+	switch position, isFollowing := g.sides[standby].state.GetPosition(g.epoch); {
 	case !isFollowing:
 	case g.watchedRevision == position && g.oldestWait.revision > position:
 		waits.BulkWrite = waits.Oldest
-	case g.Clock.GetTime() < g.bulkDeadline:
+	case now < g.bulkDeadline:
 		waits.BulkWrite = getAge(g.bulkWait)
 	}
 	return waits

@@ -27,6 +27,8 @@ const (
 	WorkAnchorLeases Work = 1 << iota
 	// WorkCheckMembers fails while a member of the standby may have a queue of revocations.
 	WorkCheckMembers
+	// WorkCheckRenewal fails unless the standby's leader answers a renewal, for which clients wait in sync mode.
+	WorkCheckRenewal
 	// WorkProveStandby renews the standby's leases, between two reads that pass CheckCaughtUp.
 	WorkProveStandby
 	WorkRenewPrimary
@@ -243,9 +245,10 @@ func (s State) planPreparation(level replication.Preparation) (*Step, error) {
 	case epoch.Mode < ModeAsync:
 		return nil, s.refuse("sync mode without a standby")
 	case epoch.Mode == ModeAsync && level == replication.PreparationHandover:
-		return newStep(s, WorkCheckMembers, ModeSync), nil // Writes need not wait for a handover that would fail.
+		// Writes need not wait for a handover that would fail.
+		return newStep(s, WorkCheckMembers|WorkCheckRenewal, ModeSync), nil
 	case epoch.Mode == ModeAsync:
-		return newStep(s, WorkNone, ModeSync), nil
+		return newStep(s, WorkCheckRenewal, ModeSync), nil
 	}
 	// Each write of the key makes the gateways repeat their calls in progress, so one step does all that is left.
 	step := newStep(s, WorkNone, s.Epoch.Mode)

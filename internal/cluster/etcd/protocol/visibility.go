@@ -1,5 +1,7 @@
 package protocol
 
+import pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 // Verdict says whether a client may see a result.
 type Verdict uint8
 
@@ -31,6 +33,29 @@ func CheckVisibility(epoch Epoch, revision int64, state State) Verdict {
 		return VerdictWait
 	}
 	return VerdictRelease // The primary has detached. The standby of a later link was seeded after that.
+}
+
+// GetUnchangedSince returns a revision since which each key in a response to WrapRead has had its value. The request
+// read single keys. It includes the epoch key, so whatever was released before that epoch is no later.
+func GetUnchangedSince(response *pb.TxnResponse) (revision int64) {
+	for _, result := range response.Responses {
+		pairs := result.GetResponseRange().Kvs
+		if len(pairs) == 0 {
+			return response.Header.Revision // The latest revision may have deleted it.
+		}
+		for _, pair := range pairs {
+			revision = max(revision, pair.ModRevision)
+		}
+	}
+	return revision
+}
+
+// GetReleasedRevision returns the highest revision through last that state releases, given that it releases first.
+func GetReleasedRevision(epoch Epoch, first, last int64, state State) int64 {
+	if position, found := state.GetPosition(epoch); state.Side != epoch.Primary && found && position >= first {
+		return min(position, last)
+	}
+	return last
 }
 
 // CanCompact reports whether compacting both clusters at revision keeps what the mirror of epoch still has to read.
