@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 )
@@ -31,7 +32,14 @@ const (
 	AlertTakeoverBlocked    AlertKind = "takeover_blocked"
 )
 
-const databaseRemedy = "delete keys and compact, or restart the nodes with more memory or a higher --max-database-bytes"
+// getDatabaseRemedy returns the advice for a database that is full or nearly so.
+func (c *observedCluster) getDatabaseRemedy() string {
+	if c.Version == codec.Etcd {
+		return "delete keys and compact, then etcdctl defrag, or restart the members with a higher " +
+			"--quota-backend-bytes; then etcdctl alarm disarm"
+	}
+	return "delete keys and compact, or restart the nodes with more memory or a higher --max-database-bytes"
+}
 
 // Alert is a condition that needs the operator.
 type Alert struct {
@@ -95,7 +103,7 @@ func hasSpaceAlarm(status *replication.Status) bool { return status.Adapter.HasS
 
 func (f *observedStatus) checkDatabaseHasSpace() *refusal {
 	if status := f.primary.getSpaceStatus(); status.IsDatabaseFull() {
-		return refuseTemporarily(databaseRemedy, "%s, so puts, lease grants and locks are refused",
+		return refuseTemporarily(f.primary.getDatabaseRemedy(), "%s, so puts, lease grants and locks are refused",
 			f.primary.describeDatabaseSize())
 	}
 	if f.primary.countNodes(hasSpaceAlarm) > 0 {
@@ -124,7 +132,7 @@ func (f *observedStatus) checkDisksHaveSpace() *refusal {
 
 func (f *observedStatus) checkDatabaseHeadroom() *refusal {
 	if !f.primary.getSpaceStatus().IsDatabaseFull() && f.primary.isDatabaseNearlyFull() {
-		return refuseTemporarily(databaseRemedy, "%s", f.primary.describeDatabaseSize())
+		return refuseTemporarily(f.primary.getDatabaseRemedy(), "%s", f.primary.describeDatabaseSize())
 	}
 	if !f.isStandalone() && f.standby.countNodes(hasSpaceAlarm) > 0 {
 		return refuseTemporarily("etcdctl defrag or a higher --quota-backend-bytes, then etcdctl alarm disarm",

@@ -35,6 +35,10 @@ func (t *tick) runPromote() {
 	case t.primary == t.target && t.settings.AsyncReverseMirror:
 		t.reportActivity("waiting for cluster %s to be detached, because the plan sets async_reverse_mirror",
 			t.source.Name)
+	case t.primary == t.target && t.source.countNodes(hasSpaceAlarm) > 0:
+		t.finishTask("cluster %s is the primary at epoch %d; warning: cluster %s has etcd's NOSPACE alarm, so it "+
+			"replays nothing, and rollback is unavailable until that is disarmed", t.target.Name, t.configuration.Epoch,
+			t.source.Name)
 	case t.primary == t.target:
 		t.finishTask("cluster %s is the primary at epoch %d, in sync mode", t.target.Name, t.configuration.Epoch)
 	case !t.record.Operation.TaskStarted && t.record.Operation.hasTask(taskBake) && t.checkCutover() == nil &&

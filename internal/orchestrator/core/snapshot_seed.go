@@ -173,8 +173,8 @@ func (t *tick) maintainSnapshotLink() {
 	case t.configuration.Mode == replication.ModeSync:
 		// A target that has not answered since then may be lost, and the source could still take over.
 		if isBroken && t.source.getContactAge() < brokenLinkDelay {
-			t.detachSource(fmt.Sprintf("cluster %s has a revision that cluster %s did not assign", t.source.Name,
-				t.target.Name))
+			t.detachSource(fmt.Sprintf("cluster %s has a revision of its own, or one of cluster %s is too large to "+
+				"replay; the bridges' logs say which", t.source.Name, t.target.Name))
 		}
 	case t.isSeedPending() || !t.primary.latest.Adapter.HoldsCompactions:
 	case isBroken || isFilling:

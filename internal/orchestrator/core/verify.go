@@ -16,6 +16,9 @@ const (
 	ScanTimeout = 2 * time.Minute
 	// maxScanAttemptCount is how often a comparison starts before it counts as unable to run.
 	maxScanAttemptCount = 5
+	// maxVerificationLag replaces gates.max_lag once a verification has begun. Its own reads cause a lag, and a scan
+	// waits for its revision.
+	maxVerificationLag = 30 * time.Second
 	// maxListedBucketCount bounds the differing buckets whose keys are fetched.
 	maxListedBucketCount = 16
 )
@@ -211,7 +214,11 @@ func (t *tick) runVerify() {
 		t.finishTask("%s, so nothing was compared", retiredNote)
 		return
 	}
-	if failed := t.checkMirror(); failed != nil {
+	failed := t.checkMirror()
+	if t.verification != nil && t.getLag() < maxVerificationLag {
+		failed = cmp.Or(t.checkClusters(), t.checkCopy(), t.checkContact())
+	}
+	if failed != nil {
 		t.blockTask(failed)
 		return
 	}
