@@ -29,8 +29,8 @@ func newKVLockCommand(flags *kvFlags) *cobra.Command {
 			"SIGTERM 2 s or a fifth of the TTL earlier, whichever is less. If this command is interrupted or\n" +
 			"killed, or its key is deleted, SIGTERM comes at once and SIGKILL within 2 s.\n\n" +
 			"If COMMAND fails, its descendants get SIGTERM 2 s later. The lock is released once they have ended,\n" +
-			"or after 12 s. They keep running if COMMAND succeeds, or if both this command and its\n" +
-			"\"kv supervise\" process get SIGKILL.",
+			"or after 12 s. They keep running if COMMAND succeeds. If both this command and its \"kv supervise\"\n" +
+			"process get SIGKILL, so does its process group, provided that it leads one: in a script, use setsid.",
 		Example: "  cutover kv lock /locks/backup --plan plan.yaml\n" +
 			"  cutover kv lock /locks/backup --no-wait --plan plan.yaml -- ./backup.sh",
 		Args: cobra.MinimumNArgs(1),

@@ -57,12 +57,17 @@ func runSupervised(
 		return err
 	}
 	defer reader.Close()
+	guard, err := openJobGuard()
+	if err != nil {
+		return err
+	}
+	defer guard.close()
 	// The renewals continue while an interrupted command ends.
 	sendCtx, stopSending := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopSending()
 	go sendSchedules(sendCtx, writer, lease)
 	supervisor := exec.CommandContext(ctx, ownExecutable,
-		append([]string{"kv", supervisorName, fmt.Sprint(reader.Fd()), "--"}, arguments...)...)
+		append([]string{"kv", supervisorName, fmt.Sprint(reader.Fd()), guard.formatArgument(), "--"}, arguments...)...)
 	supervisor.Stdin, supervisor.Stdout, supervisor.Stderr = command.InOrStdin(), command.OutOrStdout(),
 		command.ErrOrStderr()
 	supervisor.Env = environment
@@ -84,19 +89,24 @@ func runSupervised(
 
 func newKVSupervisorCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:    supervisorName + " DEADLINE_DESCRIPTOR -- COMMAND [ARGUMENT...]",
+		Use:    supervisorName + " DEADLINE_DESCRIPTOR GUARD_DESCRIPTORS -- COMMAND [ARGUMENT...]",
 		Short:  "Run the command of `kv lock`",
 		Hidden: true,
-		Args:   cobra.MinimumNArgs(2),
+		Args:   cobra.MinimumNArgs(3),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			// A crash must end with a signal, or `kv lock` would take it for the command's exit.
 			debug.SetTraceback("crash")
+			guard, err := inheritJobGuard(arguments[1])
+			if err != nil {
+				return err
+			}
 			ctx, isKillDue, err := followSchedules(command.Context(), arguments[0])
 			if err != nil {
 				return err
 			}
 			ctx, stop := notifyOfTerminalSignals(ctx)
-			exitCode, err := superviseCommand(ctx, arguments[1:], isKillDue)
+			exitCode, err := superviseCommand(ctx, arguments[2:], isKillDue)
+			guard.close()
 			if errors.Is(context.Cause(ctx), errLeaseEnding) {
 				printError(os.Stderr, errLeaseEnding)
 				// `kv lock` may have seen a renewal just in time, and must not report a terminated command as complete.
