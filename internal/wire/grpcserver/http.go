@@ -3,8 +3,10 @@ package grpcserver
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -62,12 +64,17 @@ type httpResponse struct {
 	undecodedType protoreflect.MessageDescriptor
 	// convertsReplies is set by ConvertRepliesToJSON.
 	convertsReplies bool
+	// chunkedConn is the connection of an HTTP/1.1 request, and otherwise nil.
+	chunkedConn io.Writer
 }
 
 // serveHTTP passes a request of either HTTP version to Server.HTTPHandler.
 func (c *Connection) serveHTTP(output http.ResponseWriter, request *http.Request) {
 	response := &httpResponse{ResponseWriter: output, account: c.account}
 	defer response.releaseAll()
+	if request.ProtoMajor == 1 && request.ProtoMinor > 0 {
+		response.chunkedConn, _ = request.Context().Value(http1ConnKey{}).(io.Writer)
+	}
 	body, err := response.readBody(request.Body)
 	switch {
 	case errors.Is(err, errBodyTooLarge):
@@ -164,15 +171,34 @@ func (r *httpResponse) Write(data []byte) (int, error) {
 	r.undecodedType = nil
 	// A stream's message is wrapped in another object.
 	before, after, _ := bytes.Cut(data, []byte("{}"))
-	output := bufio.NewWriterSize(direct, min(len(r.reply.data), httpChunkBytes))
-	_, _ = output.Write(before) // output keeps its first error.
-	if err := writeJSON(output, r.reply.data[prefixBytes:], message); err != nil {
-		return 0, err
+	writeMessage := func(destination io.Writer, prefix, suffix string) error {
+		output := bufio.NewWriterSize(destination, min(len(r.reply.data), httpChunkBytes))
+		_, _ = output.WriteString(prefix) // output keeps its first error.
+		_, _ = output.Write(before)
+		if err := writeJSON(output, r.reply.data[prefixBytes:], message); err != nil {
+			return err
+		}
+		_, _ = output.Write(after)
+		_, _ = output.WriteString(suffix)
+		return output.Flush()
 	}
-	_, _ = output.Write(after)
-	if err := output.Flush(); err != nil {
-		return 0, err
+	if len(before) == 0 || r.chunkedConn == nil {
+		return len(data), writeMessage(direct, "", "")
 	}
+	// Some clients parse each chunk as a message, as etcd sends it. net/http frames each Write, so this one chunk
+	// bypasses it. A flushed response without a length is chunked, and has nothing buffered.
+	var size byteCounter
+	err := cmp.Or(writeMessage(&size, "", ""), http.NewResponseController(r.ResponseWriter).Flush())
+	if err == nil {
+		err = writeMessage(progressWriter{r.chunkedConn, r.account}, fmt.Sprintf("%x\r\n", int(size)), "\r\n")
+	}
+	return len(data), err
+}
+
+type byteCounter int
+
+func (c *byteCounter) Write(data []byte) (int, error) {
+	*c += byteCounter(len(data))
 	return len(data), nil
 }
 

@@ -10,12 +10,15 @@ import (
 // maxHTTP1HeaderBytes keeps a header within the allowance that a connection has outside the budget.
 const maxHTTP1HeaderBytes = 32 << 10
 
+// http1ConnKey is the key of the net.Conn in the context of an HTTP/1 request.
+type http1ConnKey struct{}
+
 // serveHTTP1 gives conn an http.Server of its own, which can then be told to close just that connection.
 func (c *Connection) serveHTTP1(conn net.Conn) {
 	listener := &singleListener{conn: conn, done: make(chan struct{})}
 	server := &http.Server{
 		Handler: http.HandlerFunc(c.serveHTTP), ReadHeaderTimeout: openingTimeout, MaxHeaderBytes: maxHTTP1HeaderBytes,
-		BaseContext: func(net.Listener) context.Context { return c.base },
+		BaseContext: func(net.Listener) context.Context { return context.WithValue(c.base, http1ConnKey{}, conn) },
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			if state == http.StateClosed {
 				_ = listener.Close()
