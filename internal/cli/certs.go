@@ -131,7 +131,7 @@ func revokeIdentities(output io.Writer, root string, arguments []string) error {
 	}
 	printLine(output, "next: copy each directory's %s to its machines; cutover certs issues new keys",
 		security.RevocationFile)
-	return nil
+	return authority.CheckSoleIssuer()
 }
 
 func listCertificateRequests(migration *plan.Plan, arguments []string) ([]certs.Request, error) {

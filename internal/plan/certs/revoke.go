@@ -3,6 +3,7 @@ package certs
 import (
 	"bytes"
 	"cmp"
+	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -43,6 +44,24 @@ func (a *Authority) Revoke(identity security.Identity) error {
 		return err
 	}
 	return os.Remove(certificatePath)
+}
+
+// CheckSoleIssuer fails if the tree holds a certificate of another authority, as after a change of authority. The keys
+// in use may then be those of another tree, which Revoke has not listed.
+func (a *Authority) CheckSoleIssuer() error {
+	for _, directory := range listIssuedDirectories(a.root) {
+		path := filepath.Join(directory, security.CertificateFile)
+		certificate, err := readPEM(path, os.ReadFile, x509.ParseCertificate)
+		if err != nil {
+			return err
+		}
+		if certificate.CheckSignatureFrom(a.certificate) != nil {
+			return fmt.Errorf("%s was signed by another authority than the one in %s, whose keys alone are revoked; "+
+				"repeat the command with --dir and the other authority's tree", path,
+				filepath.Join(a.root, authorityDirectory))
+		}
+	}
+	return nil
 }
 
 // copyRevocations gives directory every block of the authority's list.
