@@ -166,7 +166,9 @@ func (r *lossRun) prepareTakeover(phase lossPhase) lossPlan {
 	if primary == source {
 		reconnect = r.testbed.Select(0, bridges).Partition(fault.ClassLink)
 	} else {
-		reconnect = r.testbed.Select(0, standby).Kill() // The orchestrator detaches it.
+		// The orchestrator detaches it. A bridge would go on reading changes, and could deliver them when it returns.
+		restart, heal := r.testbed.Select(0, standby).Kill(), r.testbed.Select(0, bridges).Partition(fault.ClassLink)
+		reconnect = func() { heal(); restart() }
 	}
 	time.Sleep(loadInterval)
 	loss.MaxKeptRevision = r.writeMarker()
