@@ -14,6 +14,7 @@ A `protocol.Witness` is an epoch, a revision and one recent event. It applies on
 | The standby's epoch, cursor and last replayed event | a starting gateway, and a bridge after each error |
 | The standby's epoch and cursor | every poll of a gateway or an orchestrator |
 | A running gateway's epoch, highest released revision and last watched event | that gateway |
+| The epoch and revision that an orchestrator replica or a bridge has last read from a primary outside sync mode | that process, at its next read |
 
 A primary is reverted if its epoch or revision is lower, or if a read of the event's key contradicts the event. v2 bumps
 its revision at a restart, so there the witness's revision must not be inside a gap. A revert needs a restart, which
@@ -47,7 +48,10 @@ A marked target in sync mode gets the usual forced rollback, which loses nothing
 After a failed poll of the primary, calls wait for the next poll, 50 ms later, and two reads. A bridge takes 100 ms
 longer after an error. These follow from the intervals, and were not measured.
 
-There is no witness if every gateway restarts while the standby is down, behind the lost writes or not yet seeded:
+The orchestrator's and the bridges' own reads were added later: the test of the case "without a witness" had left them running. They have no event, so they miss a history that
+passes their revision before their next read, and a starting gateway may serve until then. They do not count in transparent mode, where a restore of etcd is no business of a migration.
+
+There is no witness if all these processes restart while the standby is down, behind the lost writes or not yet seeded:
 nothing then differs from a history without those writes. One event is a sample, so it can miss a history that has passed
 the witness: if that has the same event, or is compacted there and lacks the event's key. A restore with `etcdutl
 --bump-revision --mark-compacted` is such a history.

@@ -11,19 +11,29 @@ The takeover keeps it, and puts back only the keys that a stray write had put. T
 
 ## A transaction that puts and deletes
 
-It is still reverted, and its deleted keys still get new create revisions. None of these was built:
+Its puts show its revision, so it can count as preceding the stray writes only if all of those get later ones. The takeover now keeps it, and puts each key again that a stray write has updated. A stray delete needs nothing,
+so a revocation on the standby no longer causes a revert.
 
-| Option | Against it |
+That fails if a stray write has *created* a key, or has deleted one that the transaction puts: etcd cannot change a create revision. Only then is the transaction still reverted, and its deleted keys get new create revisions.
+
+| Option for that case | Against it |
 |---|---|
-| Keep only its deletes | Half a transaction. |
-| Keep all of it | Its puts have a later revision than the stray write, so a client can see that its condition did not hold. That is the earlier bug. |
-| Keep it, and repeat the stray puts after it | A key that they created still shows its earlier create revision. Deleting it first moves the reordering to that writer's keys. |
+| Keep it all the same | Run as the mutation "stray creation before a replay": the simulation finds a key whose create revision precedes a transaction that may have required its absence. That is the earlier bug. |
+| Delete the created key, and put it again | Its writer remembers the first create revision. If both put a key into one queue, each then finds no older one, and both hold the lock. Not built. |
+| Keep only the deletes | Half a transaction. |
 | Put the waiters again, behind the holder | Each waiter remembers its create revision, finds no older key, and takes the lock. |
 | Revert the rest, and end the deleted key's lease | Legal only after the lease's TTL, for which every client would wait. It does nothing for a key without a lease. |
 
+The source holds the stray key's creation, then the transaction's delete. To undo the delete or to move the creation, some key must be created again, and either may be in a lock's queue.
+
 ## A replay that the source has compacted
 
-If the replay has overwritten a direct put, and the source compacts at or after it, that put's value is stored nowhere: the target never had it. So no takeover can restore it, and a refusal would only add an outage.
-The compaction must fall between the replay and the takeover, and must take the latest revision. A gateway holds its own compactions until the cursor has passed them, but nothing can hold etcd's, or a direct client's.
+If the replay has overwritten a direct put, and the source compacts at or after it, that put's value is stored nowhere. The takeover used to serve the replay's value silently.
+But the cursor shows a misplaced replay without any history. So the takeover is now refused, as after [a compacted revocation](../etcd-standby-revocations.md#revocations-that-have-been-compacted): `takeover_blocked` names the revisions to check, and the command that accepts them.
 
-**Tests.** `TestTakeoverOrdersAMisplacedDeleteBeforeTheStrayWrites` in `test/etcdmirror`, and a mutation. `TestKnownIssueRevertOfAMixedTransactionReordersALockQueue` and `TestKnownIssueCompactedMisplacedReplayStays` are expected failures.
+We had thought that a refusal would only add an outage. It also keeps the target from being given up, so one that returns goes on with the right history, and otherwise the loss is declared.
+
+**Cost.** With a lost target, a misplaced replay and a compaction of the first stray revision, writes wait for the operator, even if the replay was harmless.
+
+**Tests.** In `test/etcdmirror`, with five mutations: `TestTakeoverOrdersAMisplacedDeleteBeforeTheStrayWrites`, `TestTakeoverOrdersAMixedTransactionBeforeTheStrayWrites` and `TestTakeoverAfterACompactedMisplacedReplayAwaitsTheOperator`.
+The simulation's check now accepts a kept replay only if no key shows a stray revision, and a compacted one only after the operator's command. `TestKnownIssueRevertOfAMixedTransactionReordersALockQueue` is an expected failure, with a stray creation.

@@ -150,6 +150,17 @@ func TestStartingGatewayRefusesAnEmptiedSource(t *testing.T) {
 	})
 }
 
+func TestGatewayWithSwappedClustersServesNoStandby(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		for _, step := range []core.Step{seedStep, promoteStep, rollbackStep} {
+			r.runSteps(step)
+			r.putKey("key", step.String(), 0)
+			r.requireNoService(r.startGateway(r.getOtherSite(migrationID, true)))
+			r.requireValue("key", step.String())
+		}
+	})
+}
+
 func TestRunningGatewayWritesNothingToAnotherSource(t *testing.T) {
 	runScript(t, func(r scriptedRun) {
 		other := newModel()

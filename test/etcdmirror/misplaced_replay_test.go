@@ -7,18 +7,24 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
 // misplaceReplay promotes the target with a lock's holder and waiter, and the key "overwritten". The source then
 // applies a direct put of that key, followed by the replay of operations.
 func (r scriptedRun) misplaceReplay(operations ...*pb.RequestOp) {
+	r.misplaceReplayBy(newPut("overwritten", "direct", 0), operations...)
+}
+
+// misplaceReplayBy is misplaceReplay for any stray write.
+func (r scriptedRun) misplaceReplayBy(stray *pb.RequestOp, operations ...*pb.RequestOp) {
 	r.runSteps(seedStep, promoteStep)
 	for _, key := range []string{"holder", "waiter", "overwritten"} {
 		r.putKey(key, key, 0)
 	}
 	replay := r.buildUnsentReplayOf(operations...)
-	_, _ = r.executeTxn(protocol.Source, newTxn(newPut("overwritten", "direct", 0)))
+	_, _ = r.executeTxn(protocol.Source, newTxn(stray))
 	_, _ = r.executeTxn(protocol.Source, replay)
 	if r.clusters[protocol.Source].findMisplacedReplay(protocol.Source) == 0 {
 		r.reportFailure("the source has no misplaced replay")
@@ -47,30 +53,70 @@ func TestTakeoverOrdersAMisplacedDeleteBeforeTheStrayWrites(t *testing.T) {
 	})
 }
 
+func TestTakeoverOrdersAMixedTransactionBeforeTheStrayWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		stray                 *pb.RequestOp
+		putKey                string
+		overwritten, putValue string
+	}{
+		"put of its key":        {newPut("overwritten", "direct", 0), "overwritten", "direct", "direct"},
+		"put of another key":    {newPut("overwritten", "direct", 0), "result", "direct", "unacknowledged"},
+		"delete of another key": {newDelete("overwritten", ""), "result", "", "unacknowledged"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(r scriptedRun) {
+				r.misplaceReplayBy(test.stray, newDelete("holder", ""), newPut(test.putKey, "unacknowledged", 0))
+				r.forceRollback()
+				r.requireValue("holder", "")
+				r.requireValue("overwritten", test.overwritten)
+				r.requireValue(test.putKey, test.putValue)
+			})
+		})
+	}
+}
+
+func TestTakeoverRevertsAMixedTransactionThatPutsADeletedKey(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		r.misplaceReplayBy(newDelete("overwritten", ""), newDelete("holder", ""),
+			newPut("overwritten", "unacknowledged", 0))
+		r.forceRollback()
+		r.requireValue("holder", "holder")
+		r.requireValue("overwritten", "")
+	})
+}
+
 func TestKnownIssueRevertOfAMixedTransactionReordersALockQueue(t *testing.T) {
 	var isReordered bool
 	runScript(t, func(r scriptedRun) {
-		r.misplaceReplay(newDelete("holder", ""), newPut("overwritten", "unacknowledged", 0))
+		r.misplaceReplayBy(newPut("created", "direct", 0), newDelete("holder", ""),
+			newPut("result", "unacknowledged", 0))
 		r.forceRollback()
-		r.requireValue("overwritten", "direct")
+		r.requireValue("created", "direct")
 		isReordered = r.isQueueReordered()
 	})
 	testsupport.ExpectFailure(t, "bug-revert-reorders-lock-queue", isReordered, "the holder follows the waiter")
 }
 
-func TestKnownIssueCompactedMisplacedReplayStays(t *testing.T) {
-	var value string
-	runScript(t, func(r scriptedRun) {
-		r.misplaceReplay(newPut("overwritten", "unacknowledged", 0))
-		source := &r.clusters[protocol.Source]
-		_ = source.compactHistory(source.getRevision())
-		source.automaticCompaction = source.compaction
-		r.forceRollback()
-		response, _ := r.executeTxn(protocol.Source, newTxn(newRange("overwritten", "")))
-		value = string(response.Responses[0].GetResponseRange().Kvs[0].Value)
-	})
-	testsupport.ExpectFailure(t, "bug-revert-reorders-lock-queue", value != "direct",
-		"the key has the value %q, expected that of the direct put", value)
+func TestTakeoverAfterACompactedMisplacedReplayAwaitsTheOperator(t *testing.T) {
+	for _, isDecided := range []bool{false, true} {
+		runScript(t, func(r scriptedRun) {
+			r.misplaceReplay(newPut("overwritten", "unacknowledged", 0))
+			source := &r.clusters[protocol.Source]
+			_ = source.compactHistory(source.getRevision())
+			source.automaticCompaction = source.compaction
+			r.abandonCluster(protocol.Target, true)
+			if isDecided {
+				r.decideRecovery(replication.ForcedRollback)
+			}
+			r.sleep(10 * time.Second)
+			if source.getState(protocol.Source).IsPrimary() || r.outlastCompactedRevocations() == 0 {
+				r.reportFailure("wrong answer: the source serves, or no alert names the remedy in %+v",
+					r.getSiteStatus())
+			}
+			r.sleep(3 * time.Second)
+			r.putKey("key", "value", 0)
+		})
+	}
 }
 
 func TestKnownIssueDirectClientTakesALockOnTheStandby(t *testing.T) {

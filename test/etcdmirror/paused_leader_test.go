@@ -1,6 +1,7 @@
 package etcdmirror
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
@@ -81,19 +83,33 @@ func (m *model) findMisplacedReplay(side protocol.Side) int64 {
 }
 
 // checkTakeover requires that the new primary side shows no misplaced replay, unless an automatic compaction has
-// removed what preceded that.
+// removed what preceded that, and the operator has accepted it.
 func (s *simulation) checkTakeover(side protocol.Side) {
 	cluster := &s.clusters[side]
 	revision := cluster.findMisplacedReplay(side)
-	if revision == 0 || cluster.automaticCompaction >= revision {
+	if revision == 0 || min(cluster.automaticCompaction, cluster.acceptedRevision) >= revision {
 		return
 	}
 	s.stepCounts["reverted replay"]++
 	if cluster.compaction < revision {
 		s.reportViolation("wrong event: the %s has the misplaced revision %d in its history", side, revision)
 	}
-	for _, pair := range listClientPairs(cluster.history[cluster.getRevision()].pairs) {
-		if pair.ModRevision == revision {
+	pairs := listClientPairs(cluster.history[cluster.getRevision()].pairs)
+	// A replay that deletes may stay, if every key is as after that replay, followed by the stray revisions.
+	firstStray := (&model{history: cluster.history[:revision+1]}).getState(side).Cursor.Revision
+	isStray := func(other int64) bool { return other >= firstStray && other < revision }
+	mayStay := slices.ContainsFunc(cluster.history[revision].events, func(event *mvccpb.Event) bool {
+		return event.Type == mvccpb.DELETE
+	}) && !slices.ContainsFunc(pairs, func(pair *mvccpb.KeyValue) bool {
+		return isStray(pair.CreateRevision) || isStray(pair.ModRevision)
+	})
+	for _, pair := range pairs {
+		isOverwritten := slices.ContainsFunc(cluster.history[firstStray:revision], func(stray modelRevision) bool {
+			return slices.ContainsFunc(stray.events, func(event *mvccpb.Event) bool {
+				return bytes.Equal(event.Kv.Key, pair.Key)
+			})
+		})
+		if pair.ModRevision == revision && (!mayStay || isOverwritten) {
 			s.reportViolation("wrong answer: key %s of the %s is from the misplaced revision %d", pair.Key, side,
 				revision)
 		}
@@ -167,6 +183,7 @@ func (s *simulation) outlastCompactedRevocations() time.Duration {
 	}
 	s.sleep(longTTL * time.Second)
 	_, _ = s.executeTxn(protocol.Source, protocol.NewOutlastedRequest(state.Epoch))
+	s.clusters[protocol.Source].acceptedRevision = s.clusters[protocol.Source].getRevision()
 	return longTTL * time.Second
 }
 

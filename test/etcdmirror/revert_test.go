@@ -107,20 +107,44 @@ func TestSourceRevertedToBeforeThePromoteIsNoSecondPrimary(t *testing.T) {
 	}
 }
 
-// The standby is down and every gateway restarts, so nothing differs from a history without the write.
+// isServedAfterRevert reverts the source to before a write that the standby lacks. Only witnesses keep running.
+func (r scriptedRun) isServedAfterRevert(witnesses ...*process) bool {
+	r.runSteps(seedStep)
+	copied := r.clusters[protocol.Source].takeSnapshot()
+	r.clusters[protocol.Target].isDestroyed = true
+	r.putKey("key", "value", 0)
+	r.sleep(2 * callTimeout)
+	r.clusters[protocol.Source].isDestroyed = true
+	for _, p := range r.processes {
+		if !slices.Contains(witnesses, p) {
+			p.restart()
+		}
+	}
+	r.revertSource(copied, 0)
+	r.sleep(2 * callTimeout)
+	_, err := r.send(r.gateways[0].Gateway, newRange("key", ""))
+	return err == nil
+}
+
+func TestRevertIsFoundByAProcessThatHasReadThePrimary(t *testing.T) {
+	for name, getWitness := range map[string]func(scriptedRun) *process{
+		"orchestrator": func(r scriptedRun) *process { return r.processes[len(r.processes)-1] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, func(r scriptedRun) {
+				if r.isServedAfterRevert(getWitness(r)) {
+					r.reportFailure("wrong answer: a read has missed an acknowledged write")
+				}
+			})
+		})
+	}
+}
+
+// The standby is down and every process restarts, so nothing differs from a history without the write.
 func TestRevertWithoutAWitnessIsServed(t *testing.T) {
-	var err error
-	runScript(t, func(r scriptedRun) {
-		r.runSteps(seedStep)
-		copied := r.clusters[protocol.Source].takeSnapshot()
-		r.clusters[protocol.Target].isDestroyed = true
-		r.putKey("key", "value", 0)
-		r.clusters[protocol.Source].isDestroyed = true
-		r.restartGateways()
-		r.revertSource(copied, 0)
-		_, err = r.send(r.gateways[0].Gateway, newRange("key", ""))
-	})
-	testsupport.ExpectFailure(t, "bug-reverted-etcd-primary-serves", err == nil,
+	var isServed bool
+	runScript(t, func(r scriptedRun) { isServed = r.isServedAfterRevert() })
+	testsupport.ExpectFailure(t, "bug-reverted-etcd-primary-serves", isServed,
 		"a read has missed an acknowledged write")
 }
 

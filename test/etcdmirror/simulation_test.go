@@ -61,6 +61,8 @@ type simulatedCluster struct {
 	formerLeader      formerLeader
 	// automaticCompaction is the revision of the last one that etcd has made by itself.
 	automaticCompaction int64
+	// acceptedRevision is the one at which the operator has last accepted such a compaction.
+	acceptedRevision int64
 }
 
 type simulation struct {

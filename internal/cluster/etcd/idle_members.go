@@ -73,7 +73,7 @@ type obstacle struct {
 func (d *Director) findObstacle(ctx context.Context, side protocol.Side) obstacle {
 	state, proof, err := d.readIdleState(ctx, side)
 	if err == nil && side == protocol.Source && state.HasStrayRevision() {
-		err = d.checkSuspectsReadable(ctx, state.GetLastCommonRevision(), proof)
+		err = d.checkSuspectsReadable(ctx, state.GetLastCommonRevision(), state, proof)
 	}
 	switch {
 	case err != nil:

@@ -48,9 +48,10 @@ func (m *Monitor) Poll(ctx context.Context, side protocol.Side, interval time.Du
 func (m *Monitor) Refresh(ctx context.Context, side protocol.Side) error {
 	m.mutex.Lock()
 	start, witness := m.Clock.GetTime(), m.view.states[side.GetOther()].GetWitness()
+	previous := m.view.states[side]
 	m.mutex.Unlock()
-	state, err := m.ReadState(ctx, side, 0)
-	if state.IsBehind(witness) {
+	state, err := m.readStateAfter(ctx, side, previous)
+	if err == nil && state.IsBehind(witness) {
 		state, err = m.withLoggedReads(side).ReadState(ctx, side, 0)
 	}
 	state.IsReverted = state.IsReverted || state.IsBehind(witness) // A gateway or a bridge stores that.

@@ -31,7 +31,7 @@ func (d *Director) prepareTakeover(ctx context.Context, epoch protocol.Epoch) er
 			return err
 		}
 		// This follows the scan, which skips whatever has been compacted meanwhile.
-		if err := d.checkSuspectsReadable(ctx, after, proof); err != nil {
+		if err := d.checkSuspectsReadable(ctx, after, state, proof); err != nil {
 			return err
 		}
 		if ttl == 0 {
@@ -44,14 +44,16 @@ func (d *Director) prepareTakeover(ctx context.Context, epoch protocol.Epoch) er
 	}
 }
 
-// errSuspectsCompacted means that the TTL which a takeover would have to outlast is stored nowhere.
-var errSuspectsCompacted = errors.New("the source has compacted its own revisions, which may have ended live leases")
+// errSuspectsCompacted means that the TTL which a takeover would have to outlast, or the values which it would have to
+// restore, are stored nowhere.
+var errSuspectsCompacted = errors.New("the source has compacted its own revisions, which may have ended live leases " +
+	"or preceded a mirrored write whose condition then did not hold")
 
-// checkSuspectsReadable fails if the source has compacted a revision from after+1 through that of proof, unless
-// protocol.OutlastedKey covers it.
-func (s Site) checkSuspectsReadable(ctx context.Context, after int64, proof idleProof) error {
-	source := s.Clusters[protocol.Source]
-	if after >= proof.revision {
+// checkSuspectsReadable fails if the source has compacted a revision from after+1 through that of proof or of a
+// misplaced replay, unless protocol.OutlastedKey covers it.
+func (s Site) checkSuspectsReadable(ctx context.Context, after int64, state protocol.State, proof idleProof) error {
+	source, last := s.Clusters[protocol.Source], max(proof.revision, state.GetMisplacedBound())
+	if after >= last {
 		return nil
 	}
 	response, err := source.Txn(ctx, protocol.NewOutlastedRead(0))
@@ -61,15 +63,15 @@ func (s Site) checkSuspectsReadable(ctx context.Context, after int64, proof idle
 	if pairs := response.Responses[0].GetResponseRange().Kvs; len(pairs) > 0 {
 		after = max(after, pairs[0].ModRevision)
 	}
-	if after >= proof.revision {
+	if after >= last {
 		return nil
 	}
 	if _, err = source.Txn(ctx, protocol.NewOutlastedRead(after)); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		return err
 	}
-	return fmt.Errorf("%w; if the target is lost, wait for the longest TTL of your clients' leases, then run in bash, "+
-		"on a member of the source: etcdctl put $'%s' ''", errSuspectsCompacted,
-		strings.Trim(strconv.Quote(protocol.OutlastedKey), `"`))
+	return fmt.Errorf("%w; if the target is lost, check the keys with a mod_revision above %d, wait for the longest "+
+		"TTL of your clients' leases, then run in bash, on a member of the source: etcdctl put $'%s' ''",
+		errSuspectsCompacted, after, strings.Trim(strconv.Quote(protocol.OutlastedKey), `"`))
 }
 
 // scanStrayEffects adds the source's revisions from after+1 through head, unless they are compacted. It returns the
@@ -103,7 +105,8 @@ func (s Site) scanStrayEffects(ctx context.Context, effects *protocol.StrayEffec
 	return longestTTL, after, nil
 }
 
-// revertMisplacedReplay undoes a write that no client has been told of, and compacts the revisions that show it.
+// revertMisplacedReplay undoes a write that no client has been told of, or repeats the stray writes after it, and
+// compacts the revisions that show it.
 func (s Site) revertMisplacedReplay(ctx context.Context, epoch protocol.Epoch, effects *protocol.StrayEffects) error {
 	source := s.Clusters[protocol.Source]
 	if effects.MisplacedRevision == 0 {

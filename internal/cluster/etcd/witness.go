@@ -51,6 +51,16 @@ func (s Site) verifyHistory(ctx context.Context, side protocol.Side, witnesses .
 		protocol.ErrReverted, side, proof.Revision, proof.Epoch.GetDecidedEpoch()), err)
 }
 
+// readStateAfter is ReadState for a process that has read previous from the same cluster. It marks a primary that has
+// gone back since, and then returns protocol.ErrReverted.
+func (s Site) readStateAfter(ctx context.Context, side protocol.Side, previous protocol.State) (protocol.State, error) {
+	state, err := s.ReadState(ctx, side, 0)
+	if witness := previous.GetOwnWitness(); err == nil && state.IsBehind(witness) {
+		return s.verifyHistory(ctx, side, witness)
+	}
+	return state, err
+}
+
 // findContradictedWitness returns the state of side, and the first of witnesses that its history lacks, or nil.
 func (s Site) findContradictedWitness(ctx context.Context, side protocol.Side, witnesses []protocol.Witness,
 ) (protocol.State, *protocol.Witness, error) {

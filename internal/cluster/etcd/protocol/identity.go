@@ -32,7 +32,7 @@ type Identity struct {
 }
 
 // ErrForeign means that a cluster does not belong to the plan's migration.
-var ErrForeign = errors.New("the cluster does not belong to the plan's migration")
+var ErrForeign = errors.New("the cluster does not belong to the plan's migration, or the plan swaps the clusters")
 
 func getIdentityKey(id MigrationID) string { return fmt.Sprintf("%s%016x", identityPrefix, uint64(id)) }
 
@@ -75,11 +75,18 @@ func ParseOwnState(side Side, id MigrationID, response *pb.TxnResponse) (State, 
 			state.IsForeign = true
 		}
 	}
-	if state.IsForeign {
+	if state.IsForeign || state.isSwapped() {
 		return State{Side: side, ClusterID: state.ClusterID, Revision: state.Revision, Term: state.Term,
 			IsForeign: true, LacksKeys: state.LacksKeys}, nil
 	}
 	return state, nil
+}
+
+// isSwapped reports whether s is of a standby, although its epoch names s.Side as the primary. The reader's plan then
+// has each cluster on the other side. A primary has a cursor in its own link only until the snapshot is published.
+func (s State) isSwapped() bool {
+	return s.Epoch.Primary == s.Side && s.Epoch.HasLink() && s.Cursor.Link == s.Epoch.Link &&
+		!s.Epoch.IsAwaitingSnapshot()
 }
 
 // CheckOwn returns nil unless the cluster is foreign or reverted.

@@ -50,6 +50,19 @@ func (s State) HasStrayRevision() bool {
 	return s.Epoch.IsSync() && !s.IsPrimary() && s.Revision > s.GetLastCommonRevision()
 }
 
+// GetMisplacedBound returns the last revision of the standby s that may be a misplaced replay, or 0 if none can be.
+func (s State) GetMisplacedBound() int64 {
+	bound := s.CursorModRevision
+	if s.isCursorStopped() {
+		bound--
+	}
+	// A stray revision precedes it.
+	if !s.HasStrayRevision() || bound < s.GetLastCommonRevision()+2 {
+		return 0
+	}
+	return bound
+}
+
 // guardCursor makes the operations of a takeover from s conditional on the absence of later replays, one of which may
 // be misplaced. Otherwise it stops the cursor, so that a running mirror cannot fail the next attempt too.
 func (s State) guardCursor(operations []*pb.RequestOp) []*pb.RequestOp {
@@ -74,11 +87,18 @@ type StrayEffects struct {
 	LastSuspectRevision int64
 	// MisplacedRevision is that of a misplaced replay with clients' events, or 0.
 	MisplacedRevision int64
-	// misplacedKeys maps each of its keys that is unchanged since to its mod_revision, or to 0 if it is deleted.
+	// misplacedKeys maps each key to repair that is unchanged since to its mod_revision, or to 0 if it is deleted.
 	misplacedKeys map[string]int64
 	// firstRevertedRevision is the first mod_revision of a key that a revert gives back.
 	firstRevertedRevision int64
+	// strayKeys has the last version, without its value, of each key that the strayCount revisions before the
+	// misplaced replay have changed.
+	strayKeys  map[string]strayKey
+	strayCount int64
 }
+
+// strayKey is zero for a deleted key.
+type strayKey struct{ createRevision, modRevision int64 }
 
 // Add takes the standby's next revision. It returns the read of the anchors that a suspect one has deleted, which
 // ParseTTLs decodes, or nil.
@@ -96,24 +116,80 @@ func (e *StrayEffects) Add(revision Revision) (*pb.TxnRequest, error) {
 		}
 		delete(e.misplacedKeys, string(event.Kv.Key))
 	}
+	if events := revision.GetClientEvents(); cursor.Revision > 0 && cursor.Revision != revision.Number &&
+		len(events) > 0 {
+		e.planRepair(events, cursor.Revision, revision.Number)
+	} else if e.MisplacedRevision == 0 {
+		e.addStrayEvents(events)
+	}
 	if cursor == (Cursor{}) && len(anchorReads) > 0 && revision.Number <= e.LastSuspectRevision {
 		return &pb.TxnRequest{Success: anchorReads}, nil
 	}
-	if events := revision.GetClientEvents(); cursor.Revision > 0 && cursor.Revision != revision.Number &&
-		len(events) > 0 {
-		// A replay that only deletes leaves no revision behind, so it can count as preceding the stray ones, where its
-		// conditions held. Only their puts must return. Any other key would get a new create_revision, and so a later
-		// position in a lock's queue.
-		e.MisplacedRevision, e.misplacedKeys = revision.Number, map[string]int64{}
-		e.firstRevertedRevision = cursor.Revision
-		for _, event := range events {
-			e.misplacedKeys[string(event.Kv.Key)] = 0
-			if event.Type == mvccpb.PUT {
-				e.misplacedKeys[string(event.Kv.Key)], e.firstRevertedRevision = revision.Number, 0
+	return nil, nil
+}
+
+func (e *StrayEffects) addStrayEvents(events []*mvccpb.Event) {
+	if e.strayCount++; e.strayKeys == nil {
+		e.strayKeys = map[string]strayKey{}
+	}
+	for _, event := range events {
+		var key strayKey
+		if event.Type == mvccpb.PUT {
+			key = strayKey{event.Kv.CreateRevision, event.Kv.ModRevision}
+		}
+		e.strayKeys[string(event.Kv.Key)] = key
+	}
+}
+
+// planRepair takes the events of the replay that was meant for firstStray, and has been applied at revision.
+//
+// The revert of a delete gives the key a new create_revision, and so a later position in a lock's queue. So a replay
+// that deletes is kept if it can count as preceding the stray revisions, where its conditions held. Their puts must
+// then follow it: those of the keys that it deletes, and all if its own puts show its revision.
+func (e *StrayEffects) planRepair(events []*mvccpb.Event, firstStray, revision int64) {
+	e.MisplacedRevision, e.misplacedKeys, e.firstRevertedRevision = revision, map[string]int64{}, firstStray
+	var putKeys []string
+	for _, event := range events {
+		if event.Type == mvccpb.PUT {
+			putKeys = append(putKeys, string(event.Kv.Key))
+		}
+	}
+	isKept := len(putKeys) == 0
+	if !isKept && len(putKeys) < len(events) && e.canPrecedeStrays(putKeys, firstStray) {
+		isKept = true
+		for key, stray := range e.strayKeys {
+			if stray.modRevision != 0 {
+				e.misplacedKeys[key] = stray.modRevision
 			}
 		}
 	}
-	return nil, nil
+	if !isKept {
+		e.firstRevertedRevision = 0
+	}
+	for _, event := range events {
+		key := string(event.Kv.Key)
+		if event.Type == mvccpb.DELETE {
+			e.misplacedKeys[key] = 0
+		} else if !isKept || e.strayKeys[key].modRevision != 0 {
+			e.misplacedKeys[key] = revision
+		} else {
+			delete(e.misplacedKeys, key) // The replay may have deleted it first.
+		}
+	}
+}
+
+// canPrecedeStrays reports whether no create_revision would show that the misplaced replay, which puts putKeys, has
+// followed the revisions from firstStray on.
+func (e *StrayEffects) canPrecedeStrays(putKeys []string, firstStray int64) bool {
+	for _, stray := range e.strayKeys {
+		if stray.createRevision >= firstStray {
+			return false
+		}
+	}
+	return e.strayCount == e.MisplacedRevision-firstStray && !slices.ContainsFunc(putKeys, func(key string) bool {
+		stray, found := e.strayKeys[key]
+		return found && stray.modRevision == 0
+	})
 }
 
 func newPastRange(key string, revision int64) *pb.RequestOp {
@@ -122,7 +198,7 @@ func newPastRange(key string, revision int64) *pb.RequestOp {
 	return operation
 }
 
-// ListMisplacedKeys returns the keys that still show the misplaced replay.
+// ListMisplacedKeys returns the keys that still show that the replay is misplaced.
 func (e *StrayEffects) ListMisplacedKeys() []string { return slices.Sorted(maps.Keys(e.misplacedKeys)) }
 
 // NewPreviousRequest returns the read of key before the misplaced replay.

@@ -47,6 +47,15 @@ func (s State) GetWitness() Witness {
 	return Witness{Epoch: s.Epoch, Revision: s.getReplayedRevision()}
 }
 
+// GetOwnWitness returns what s proves about later states of the same cluster. In sync mode the standby knows more
+// exactly what was visible, and in transparent mode no migration is under way.
+func (s State) GetOwnWitness() Witness {
+	if !s.IsPrimary() || s.Epoch.IsSync() || s.Epoch.Mode == ModeTransparent {
+		return Witness{}
+	}
+	return Witness{Epoch: s.Epoch, Revision: s.Revision}
+}
+
 // GetLastEvent returns the revision's last put that both clusters have and that the revision has left in place. Of a
 // revision without puts it returns a delete, whose key therefore existed before. Otherwise it returns nil.
 func (r Revision) GetLastEvent() *mvccpb.Event {
