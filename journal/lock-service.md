@@ -19,6 +19,10 @@ HTTP clients cannot run clientv3's lock recipe, and use etcd's services instead.
 
 **Considered:** rewriting the key in each call, and deleting it only at that revision. Two waiting calls with one lease break that: the first can succeed after the second has written.
 
+**That cost cannot be removed.** A client can cancel while the successful reply is on its way. The server then sees the same messages as for a client that has got the reply and lost its connection, and that one holds the lock.
+etcd 3.7's `Mutex.Lock` also keeps the key if its first transaction ends with an error, which is the case of `TestKnownIssueLockCancelledAtItsSuccessStaysHeld`. Ours differs only for a waiter whose predecessor leaves just before its removal.
+That could be closed if each repeated call rewrote the key on success, and the key's creator deleted it only unchanged. But a server of v0.3.0 does not rewrite it, so an upgrade would trade this wait for a second holder. Not built.
+
 ## Tests
 
 `TestCandidateWhoseLeaseEndsIsNotElected` and `TestCancelledLockDoesNotReleaseWhatItsRepetitionHolds` in `internal/wire/etcdapi`. Neither was run against etcd's implementation.
