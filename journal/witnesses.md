@@ -30,7 +30,7 @@ The source is registered only once the target has answered. A restarted orchestr
 A retired target must restart alone, because its orchestrator may be gone. Bridges and dedicated gateways poll it anyway, so they keep the orchestrator's watermark in memory (`replication.Witness`), and fence a restart that lacks it.
 Gateways also send the bridges' fence for an ended epoch. Both still race with the 1 s.
 
-Dedicated gateways also [fence an async primary](bugs/bug-standby-verifies-reverted-primary.md) that is still unverified.
+Both also [fence an async primary](bugs/bug-standby-verifies-reverted-primary.md) that is still unverified.
 
 A lagging node may still show an earlier restart, which ends before the watermark. So only a branch that is newer than the watermark's counts.
 

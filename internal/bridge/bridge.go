@@ -67,7 +67,7 @@ func Run(ctx context.Context, config Config) {
 		group.Go(func() { d.repeatTask(ctx, "seed", d.advanceSeed) })
 	}
 	listClusters := func() []*cluster.Client { return []*cluster.Client{config.Source, config.Target} }
-	group.Go(func() { cluster.FenceOutdatedPrimaries(ctx, listClusters, false, config.Logger) })
+	group.Go(func() { cluster.FenceOutdatedPrimaries(ctx, listClusters, config.Logger) })
 	group.Wait()
 }
 

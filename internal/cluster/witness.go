@@ -16,17 +16,15 @@ const (
 	fenceTimeout = time.Second
 )
 
-// FenceOutdatedPrimaries stops each primary whose epoch another cluster has seen end, and each standalone one that has
-// lost changes which this process has seen, until ctx ends. No orchestrator may be left to do so. fencesAsync is
-// replication.Witness.FencesAsync.
-func FenceOutdatedPrimaries(ctx context.Context, listClusters func() []*Client, fencesAsync bool, logger *slog.Logger) {
+// FenceOutdatedPrimaries stops each primary whose epoch another cluster has seen end, and each one outside sync mode that
+// has lost changes which this process has seen, until ctx ends. No orchestrator may be left to do so, or know of them.
+func FenceOutdatedPrimaries(ctx context.Context, listClusters func() []*Client, logger *slog.Logger) {
 	var witnesses map[*Client]replication.Witness
 	wakeup.RunEvery(ctx, witnessInterval, func() {
 		clients, previous := listClusters(), witnesses
 		witnesses = map[*Client]replication.Witness{}
 		for _, client := range clients {
 			view, witness := client.GetView(), previous[client]
-			witness.FencesAsync = fencesAsync
 			fence := findLossFence(&witness, view)
 			witnesses[client] = witness
 			for _, other := range clients {

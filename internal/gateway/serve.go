@@ -166,7 +166,7 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	}
 	tasks.Go(func() { queue.Run(serveContext) })
 	if config.IsDedicated {
-		tasks.Go(func() { cluster.FenceOutdatedPrimaries(serveContext, tracker.ListClients, true, config.Logger) })
+		tasks.Go(func() { cluster.FenceOutdatedPrimaries(serveContext, tracker.ListClients, config.Logger) })
 	}
 	tasks.Go(func() { wakeup.RunEvery(serveContext, siteStateInterval, tracker.updateState) })
 	tasks.Go(func() { wakeup.RunEvery(serveContext, siteStateInterval, updatePools) })

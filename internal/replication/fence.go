@@ -30,11 +30,11 @@ func GetFence(from, to *Status) *Command {
 
 // Witness remembers how far one cluster has come as a primary, in a process that cannot store that.
 type Witness struct {
-	// FencesAsync is for a dedicated gateway, which sees writes while no bridge mirrors them.
-	FencesAsync bool
-	watermark   Watermark
+	watermark Watermark
 	// firstSequence is that of the first watermark in its epoch, or 0.
 	firstSequence Sequence
+	// seedID is that of the link in the last status that lacked nothing.
+	seedID SeedID
 }
 
 // ObserveStatus returns the command that fences an async or standalone primary which has restarted without a change
@@ -52,8 +52,10 @@ func (w *Witness) ObserveStatus(status *Status) *Command {
 	hasRestarted := control.Lineage.GetCurrent().ID > seen.Branch
 	if hasRestarted && control.IsUsable() && control.Configuration.Mode == ModeAsync {
 		// It was verified or overridden. An override of a copy from before the epoch of seen may reuse that epoch, if
-		// the whole site was reverted. An override of any later copy has a higher one.
-		if fork, hasForked := seen.FindFork(status); !hasForked || fork.Sequence < w.firstSequence {
+		// the whole site was reverted. An override of any later copy has a higher one. Every override breaks the link,
+		// and no seed's number returns.
+		keepsLink := control.Link.IsRetaining() && control.Link.SeedID == w.seedID
+		if fork, hasForked := seen.FindFork(status); !hasForked || fork.Sequence < w.firstSequence && !keepsLink {
 			seen = Watermark{Keyspace: control.Link.Keyspace, Epoch: control.Configuration.Epoch}
 		}
 	}
@@ -62,10 +64,10 @@ func (w *Witness) ObserveStatus(status *Status) *Command {
 		if next.Keyspace != w.watermark.Keyspace || next.Epoch != w.watermark.Epoch || w.firstSequence == 0 {
 			w.firstSequence = next.Position.Sequence
 		}
-		w.watermark = next
+		w.watermark, w.seedID = next, control.Link.SeedID
 		return nil
 	}
-	if mode := control.Configuration.Mode; mode == ModeSync || mode == ModeAsync && !w.FencesAsync {
+	if control.Configuration.Mode == ModeSync {
 		return nil // It waits for the orchestrator.
 	}
 	return &Command{Fence: control.NewFence()}

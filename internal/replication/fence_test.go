@@ -90,7 +90,7 @@ func TestWitnessFencesOnlyARestartThatHasLostChanges(t *testing.T) {
 		for _, mode := range []replication.Mode{
 			replication.ModeStandalone, replication.ModeAsync, replication.ModeSync,
 		} {
-			witness := replication.Witness{FencesAsync: true}
+			witness := replication.Witness{}
 			witness.ObserveStatus(newStatus(1, 1000, 10, true))
 			test.status.Control.Configuration.Mode = mode
 			isFenced := test.isFenced && (mode == replication.ModeStandalone ||
@@ -104,7 +104,7 @@ func TestWitnessFencesOnlyARestartThatHasLostChanges(t *testing.T) {
 	// The witness sees no status between the restart and the orchestrator's verification. An override could have reused
 	// the epoch only for a copy from before the witness's first status, which has the sequence 15.
 	for base, isFenced := range map[int]bool{14: false, 15: true, 19: true, 20: false} {
-		witness, status := replication.Witness{FencesAsync: true}, newStatus(1, 1000, 10, true)
+		witness, status := replication.Witness{}, newStatus(1, 1000, 10, true)
 		status.Control.Configuration.Mode = replication.ModeAsync
 		witness.ObserveStatus(status)
 		status.Visible.Sequence, status.Visible.Revision = 20, 1005
@@ -113,6 +113,27 @@ func TestWitnessFencesOnlyARestartThatHasLostChanges(t *testing.T) {
 		status.Control.Configuration.Mode = replication.ModeAsync
 		if fence := witness.ObserveStatus(status); (fence != nil) != isFenced {
 			t.Errorf("verified at sequence %d: the fence is %+v, expected one: %t", base, fence, isFenced)
+		}
+	}
+
+	// No override keeps the link, so there the witness may have started after the copy.
+	type link = replication.Link
+	for name, test := range map[string]struct {
+		link     link
+		isFenced bool
+	}{
+		"verified":              {link{Keyspace: 7, SeedID: 3, State: replication.LinkFollowing}, true},
+		"overridden":            {link{Keyspace: 7, SeedID: 3, State: replication.LinkBroken}, false},
+		"overridden and seeded": {link{Keyspace: 7, SeedID: 4, State: replication.LinkFollowing}, false},
+	} {
+		witness, status := replication.Witness{}, newStatus(1, 1000, 10, true)
+		status.Control.Configuration.Mode = replication.ModeAsync
+		status.Control.Link = link{Keyspace: 7, SeedID: 3, State: replication.LinkFollowing}
+		witness.ObserveStatus(status)
+		status = newStatus(1, 2000, 12, true)
+		status.Control.Configuration.Mode, status.Control.Link = replication.ModeAsync, test.link
+		if fence := witness.ObserveStatus(status); (fence != nil) != test.isFenced {
+			t.Errorf("%s: the fence is %+v, expected one: %t", name, fence, test.isFenced)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -199,6 +200,9 @@ type testSite struct {
 	link           stallableLink
 	configuration  replication.Configuration
 	seedID         replication.SeedID
+	// While holdsSourcePolls is true, the bridge's polls of the source wait. heldPollCount counts those.
+	holdsSourcePolls atomic.Bool
+	heldPollCount    atomic.Int64
 }
 
 // siteSlots bounds the sites that run at once. Under the race detector, the sites of all
@@ -219,6 +223,14 @@ func startSite(t *testing.T) *testSite {
 
 func (s *testSite) startBridge() {
 	source, target := cluster.New(s.source.address, s.link.dial), cluster.New(s.target.address, s.link.dial)
+	source.NewStatusRequest = func() *replication.StatusRequest {
+		s.heldPollCount.Add(1)
+		defer s.heldPollCount.Add(-1)
+		for s.holdsSourcePolls.Load() && s.t.Context().Err() == nil {
+			time.Sleep(time.Millisecond)
+		}
+		return nil
+	}
 	sourceListener, targetListener := s.source.relay.listen(s.t), s.target.relay.listen(s.t)
 	s.stopBridge = startTasks(s.t,
 		func(ctx context.Context) error {

@@ -55,16 +55,37 @@ func (c *testCluster) resume() {
 
 // resumeOnceFollowed verifies the restarted primary c once its standby has applied the revision bump.
 func (c *testCluster) resumeOnceFollowed() {
+	c.waitUntilFollowed()
+	c.resume()
+}
+
+// waitUntilFollowed waits until the standby of the restarted primary c has applied the revision bump.
+func (c *testCluster) waitUntilFollowed() {
 	testsupport.WaitUntil(c.t, testTimeout, "the standby follows the restarted primary", func() bool {
 		status := c.getStatus(0)
 		return !status.Recovering && status.Control.IsUnverified() && status.Acknowledged == status.Position
 	})
-	c.resume()
+}
+
+// takeUnwitnessedBackup is takeBackup for the async source. Until the restore the bridge mirrors, but gets no status
+// that would make it fence the restored source.
+func (s *testSite) takeUnwitnessedBackup() (restore func()) {
+	restoreSource := s.source.restartWithBackup()
+	s.source.waitUntilFollowed()
+	s.holdsSourcePolls.Store(true)
+	testsupport.WaitUntil(s.t, testTimeout, "no poll is in flight", func() bool {
+		return s.heldPollCount.Load() == int64(len(s.source.nodes))
+	})
+	s.source.resume()
+	testsupport.WaitUntil(s.t, testTimeout, "the primary is verified", s.source.nodes[0].isReady)
+	return func() {
+		restoreSource()
+		s.holdsSourcePolls.Store(false)
+	}
 }
 
 // restoreAfterWrites makes primary lose writes to "key" that standby holds, and returns the revision of the last.
-func restoreAfterWrites(primary, standby *testCluster) kv.Revision {
-	restore := primary.takeBackup()
+func restoreAfterWrites(primary, standby *testCluster, restore func()) kv.Revision {
 	var revision kv.Revision
 	for index := range 10 {
 		revision = primary.do(newPut("key", fmt.Sprint("lost", index))).Revision
@@ -89,7 +110,7 @@ func (c *testCluster) requireNoReply(request *kv.Request) {
 func TestStandbyOfARestoredPrimaryDoesNotReadTheLostHistory(t *testing.T) {
 	s := startSite(t)
 	s.seed()
-	lost := restoreAfterWrites(s.source, s.target)
+	lost := restoreAfterWrites(s.source, s.target, s.takeUnwitnessedBackup())
 	s.source.requireNoReply(newPut("key", "unproven"))
 	s.source.resume()
 	// The primary stays behind the standby for nine writes, and is at the same sequence after the tenth.
@@ -110,7 +131,7 @@ func TestRestoredSyncTargetAcknowledgesNoWrite(t *testing.T) {
 	s := startSite(t)
 	s.seed()
 	s.promote()
-	lost := restoreAfterWrites(s.target, s.source)
+	lost := restoreAfterWrites(s.target, s.source, s.target.takeBackup())
 	testsupport.WaitUntil(t, testTimeout, "the target knows that the source is ahead", func() bool {
 		return s.target.getStatus(0).Acknowledged == s.source.getStatus(0).Position
 	})
@@ -170,7 +191,7 @@ func TestRunningBridgeMirrorsAfterBothClustersAreRestored(t *testing.T) {
 	s.seed()
 	restoreTarget := s.target.restartWithBackup()
 	s.target.resume()
-	restoreSource := s.source.takeBackup()
+	restoreSource := s.takeUnwitnessedBackup()
 	var revision kv.Revision
 	isMirrored := func() bool { return s.target.getStatus(0).Position.Revision == revision }
 	for range 10 {

@@ -8,7 +8,7 @@
 The first attempt fenced a verified one too, and failed in three simulations: after a revert of the whole site and an override, the new history reused the witness's epoch, and was fenced.
 So a witness starts afresh when an async primary serves on a newer branch.
 
-At first bridges did so too, and CI failed: in `TestStandbyOfARestoredPrimaryDoesNotReadTheLostHistory` a bridge fenced the source only if its last poll had seen the lost writes. The same race threatened a revert of both clusters under a running bridge, which `TestRunningBridgeMirrorsAfterBothClustersAreRestored` requires to continue. So a bridge leaves an async primary to its standby, which has what the bridge has seen unless it was down or lagged. That case stays open.
+At first bridges did so too, and CI failed: in `TestStandbyOfARestoredPrimaryDoesNotReadTheLostHistory` a bridge fenced the source only if its last poll had seen the lost writes. The same race threatened a revert of both clusters under a running bridge, which `TestRunningBridgeMirrorsAfterBothClustersAreRestored` requires to continue. So a bridge left an async primary to its standby, which has what the bridge has seen unless it was down or lagged. That was [undone later](#bridges-after-all).
 
 ## The standby's verification
 
@@ -30,6 +30,15 @@ An override of such a copy has a higher epoch, so this cannot hit the case in wh
 `TestStandbyVerifiesForARestartedPrimary` required the unsafe rule, and became `TestRestartedPrimaryResumesOnceTheOrchestratorReturns`. Six tests of `store` that have no orchestrator now send its command at the point where the standby verified.
 Two cases of the audit now start the orchestrators before they require writes.
 
-**What remains.** The orchestrator lacks the lost writes too, and only a bridge has seen them, or a gateway that started after the snapshot and loses the race. `TestKnownIssueBridgeDoesNotFenceARevertedAsyncPrimary` is an expected failure.
+## Bridges after all
 
-**Test.** `simulation` TestLaggingStandbyVerifiesNoRevertedPrimary with a mutation, and TestBriefRestartOfTheSyncTargetCausesNoRollback; `replication` TestWitnessFencesOnlyARestartThatHasLostChanges, and `simulation` TestSeedNumberDoesNotReturnAfterEveryGroupForgotIt for the first attempt.
+The two tests above wanted a revert that nobody notices, which is no reason to ignore a witness. Bridges now follow the gateways' rule, and the option is gone. Those tests hold the bridge's polls of the source from the backup until the restore, so the same running bridge still has to mirror afterwards.
+
+A witness that started after the snapshot could not tell a verification from an override that had reused the epoch, and never fenced. It can: every override breaks the link, and no seed's number returns. So a primary that still retains for the same seed was not overridden.
+
+**Cost.** A whole site that is reverted in async mode under a running bridge needs an override.
+
+**What remains.** A witness that the orchestrator's verification overtakes fences at its next poll. If the link was already broken, and the witness started after the snapshot, it still cannot tell.
+The orchestrator cannot wait for every witness: one that is cut off looks like one that is dead, and a dead bridge or gateway would then keep a site down after each power loss.
+
+**Test.** `simulation` TestBridgeFencesARevertedAsyncPrimary, and TestLaggingStandbyVerifiesNoRevertedPrimary with a mutation, and TestBriefRestartOfTheSyncTargetCausesNoRollback; `replication` TestWitnessFencesOnlyARestartThatHasLostChanges, and `simulation` TestSeedNumberDoesNotReturnAfterEveryGroupForgotIt for the first attempt.

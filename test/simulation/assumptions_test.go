@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -69,7 +70,7 @@ func TestKnownIssueUnwitnessedRevertLosesWrites(t *testing.T) {
 }
 
 // The orchestrator does not reach the source during the lost writes, so only the bridges have seen them.
-func TestKnownIssueBridgeDoesNotFenceARevertedAsyncPrimary(t *testing.T) {
+func TestBridgeFencesARevertedAsyncPrimary(t *testing.T) {
 	s := newSite(1, nil)
 	s.allowsLoss, s.plan.RetentionBytes = true, new(int64(1<<30))
 	testsupport.RequireNoError(t, s.catchViolation(func() {
@@ -80,6 +81,7 @@ func TestKnownIssueBridgeDoesNotFenceARevertedAsyncPrimary(t *testing.T) {
 		s.heal()
 		s.RunFor(progressTimeout)
 	}))
-	testsupport.ExpectFailure(t, "bug-standby-verifies-reverted-primary", s.source.committed.IsAuthoritative(),
-		"the source serves without its last writes")
+	if phase := s.source.committed.Control.Phase; phase != replication.PhaseFenced {
+		t.Errorf("the source, which lacks its last writes, is %s, expected fenced", phase)
+	}
 }
