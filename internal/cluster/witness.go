@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"time"
@@ -28,8 +29,9 @@ func FenceOutdatedPrimaries(ctx context.Context, listClusters func() []*Client, 
 			fence := findLossFence(&witness, view)
 			witnesses[client] = witness
 			for _, other := range clients {
-				if fence == nil && other != client {
-					fence = findFence(other.GetView(), view)
+				if other != client {
+					// Only this one tells the cluster of the later epoch.
+					fence = cmp.Or(findFence(other.GetView(), view), fence)
 				}
 			}
 			if fence != nil {

@@ -12,3 +12,8 @@ Usually the restarted standby refuses them, because it is unverified. If the orc
 | The same, with the fix | within the bound, twice |
 
 **Fix.** The test cuts the bridges' links before it writes the marker, as it already did for the other direction. The bound and the checker are unchanged.
+
+## "site forgets the migration"
+
+That case of `TestRestartsAndRestores` had also failed once, and failed again here. It reverts both clusters and the orchestrator, and then seeds without an override. The running bridges [fence the source](bug-reverted-site-is-fenced.md), as they should.
+The four cases in which the site forgets something test what clients do after a revert that nobody notices, so they now restart the bridges too. "site is restored from before the promote" and "async clusters are restored" keep theirs, and run the override.

@@ -114,9 +114,23 @@ func forgetForcedRollback(commands string) func(*auditRun) {
 		r.waitForWrites()
 		startTarget()
 		r.reachState(commands)
-		defer r.killRoles(source, target, orchestrators)()
-		restore()
+		r.revertSite(restore)
 	}
+}
+
+// forgetCommands restores the whole site from before commands.
+func forgetCommands(commands string) func(*auditRun) {
+	return func(r *auditRun) {
+		restore := r.takeBackup(source, target, orchestrators)
+		r.reachState(commands)
+		r.revertSite(restore)
+	}
+}
+
+// revertSite restarts the bridges too. They would fence the source, and the override would replace its routes.
+func (r *auditRun) revertSite(restore func()) {
+	defer r.killRoles(source, target, orchestrators, bridges)()
+	restore()
 }
 
 func restoreRetiredSource(roles ...testbed.Role) func(*auditRun) {
@@ -292,11 +306,11 @@ var restartCases = []restartCase{
 	{name: "site is restored from before the promote", state: async,
 		inject: restoreRoles("promote", source, target, orchestrators), isLossy: true},
 	{name: "site forgets a move and its rollback", state: async, isLossy: true,
-		inject: restoreRoles("move all,rollback all,move all,rollback all", source, target, orchestrators)},
+		inject: forgetCommands("move all,rollback all,move all,rollback all")},
 	{name: "clusters forget a move and its rollback", state: async, isLossy: true,
 		inject: restoreRoles("move all,rollback all,move all,rollback all", source, target)},
 	{name: "site forgets the migration", state: standalone, isLossy: true, inject: func(r *auditRun) {
-		restoreRoles("seed,move all,promote", source, target, orchestrators)(r)
+		forgetCommands("seed,move all,promote")(r)
 		r.completeCommands("seed") // Until then the clients that used the target refuse the source.
 	}},
 	{name: "source is restored from before the migration", state: standalone, inject: restoreRoles(promoted, source)},
