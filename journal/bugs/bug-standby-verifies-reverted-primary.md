@@ -39,6 +39,6 @@ A witness that started after the snapshot could not tell a verification from an 
 **Cost.** A whole site that is reverted in async mode under a running bridge needs an override.
 
 **What remains.** A witness that the orchestrator's verification overtakes fences at its next poll. If the link was already broken, and the witness started after the snapshot, it still cannot tell.
-The orchestrator cannot wait for every witness: one that is cut off looks like one that is dead, and a dead bridge or gateway would then keep a site down after each power loss.
+The orchestrator cannot wait for every witness: one that is cut off looks like one that is dead, and a dead bridge or gateway would then keep a site down after each power loss. `TestKnownIssueOvertakenWitnessFencesLate` is an expected failure.
 
 **Test.** `simulation` TestBridgeFencesARevertedAsyncPrimary, and TestLaggingStandbyVerifiesNoRevertedPrimary with a mutation, and TestBriefRestartOfTheSyncTargetCausesNoRollback; `replication` TestWitnessFencesOnlyARestartThatHasLostChanges, and `simulation` TestSeedNumberDoesNotReturnAfterEveryGroupForgotIt for the first attempt.

@@ -69,6 +69,29 @@ func TestKnownIssueUnwitnessedRevertLosesWrites(t *testing.T) {
 	testsupport.ExpectFailure(t, "witnesses", hasResumed, "the source serves without its last writes")
 }
 
+// The bridges have seen the lost writes, but are cut off until the orchestrator has verified the source.
+func TestKnownIssueOvertakenWitnessFencesLate(t *testing.T) {
+	s := newSite(1, nil)
+	s.allowsLoss, s.plan.RetentionBytes = true, new(int64(1<<30))
+	var hasServed bool
+	testsupport.RequireNoError(t, s.catchViolation(func() {
+		s.requireSteps(core.ActionSeed)
+		s.source.hidden, s.target.isolated = true, true
+		s.replaceDisks(s.source, s.saveDisks(s.source))
+		s.source.hidden, s.source.isolated = false, true
+		s.source.restartAll()
+		s.RunFor(progressTimeout)
+		hasServed = s.source.committed.IsAuthoritative()
+		s.heal()
+		s.RunFor(time.Second)
+	}))
+	if phase := s.source.committed.Control.Phase; phase != replication.PhaseFenced {
+		t.Errorf("the source is %s once the bridges reach it, expected fenced", phase)
+	}
+	testsupport.ExpectFailure(t, "bug-standby-verifies-reverted-primary", hasServed,
+		"the source has served without its last writes")
+}
+
 // The orchestrator does not reach the source during the lost writes, so only the bridges have seen them.
 func TestBridgeFencesARevertedAsyncPrimary(t *testing.T) {
 	s := newSite(1, nil)
