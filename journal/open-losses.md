@@ -22,7 +22,7 @@ One line for each row of the README's first table, in its order. "Proof" is an a
 | A restore meets slow clocks | Proof | [Two restores of one backup](bugs/bug-clock-set-back.md) have the same inputs. |
 | Stock clients repeat a write or an event | Only listed | [Plain etcd](stock-client-limits.md) does the same. |
 | L3: a shared `Election` | Proof | [The manual specifies](assumption-attempts.md#campaign-and-resign-on-a-shared-election) the opposite result for the same calls. |
-| `Client.Revoke` of a reused id | Attempt and proof | [Naming the earlier grant](bugs/bug-revoke-of-ended-lease.md) left the later lease in use, and the call has only the id. |
+| `Client.Revoke` of a reused id | Proof | [The same calls](bugs/bug-revoke-of-ended-lease.md) as those of a program that means the later lease. |
 | A lease with a 23-bit owner | Proof | [etcd stores the same](bugs/bug-colliding-lease-owners.md) for an owner's earlier lease and for a stranger's. Narrower fixes, such as a key that names the owner, were not attempted. |
 | A client names another's group | Proof for any default | [No input](bugs/bug-client-names-any-group.md) relates a client to a group. A limit in the certificate, or a quota, is a new feature, and was not attempted. |
 | A plaintext client takes a reserved connection | Proof | [It can send a bridge's bytes](bugs/bug-client-takes-reserved-connections.md). |

@@ -14,7 +14,7 @@ The takeover keeps it, and puts back only the keys that a stray write had put. T
 Its puts show its revision, so it can count as preceding the stray writes only if all of those get later ones. The takeover now keeps it, and puts each key again that a stray write has updated. A stray delete needs nothing,
 so a revocation on the standby no longer causes a revert.
 
-That fails if a stray write has *created* a key, or has deleted one that the transaction puts: etcd cannot change a create revision. Only then is the transaction still reverted, and its deleted keys get new create revisions.
+That fails if a stray write has *created* a key, or has deleted one that the transaction puts: etcd cannot change a create revision. Only then, or if a stray put has a lease, which may lack an anchor, is the transaction still reverted, and its deleted keys get new create revisions.
 
 | Option for that case | Against it |
 |---|---|

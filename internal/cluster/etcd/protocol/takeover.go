@@ -98,7 +98,7 @@ type StrayEffects struct {
 }
 
 // strayKey is zero for a deleted key.
-type strayKey struct{ createRevision, modRevision int64 }
+type strayKey struct{ createRevision, modRevision, lease int64 }
 
 // Add takes the standby's next revision. It returns the read of the anchors that a suspect one has deleted, which
 // ParseTTLs decodes, or nil.
@@ -135,7 +135,7 @@ func (e *StrayEffects) addStrayEvents(events []*mvccpb.Event) {
 	for _, event := range events {
 		var key strayKey
 		if event.Type == mvccpb.PUT {
-			key = strayKey{event.Kv.CreateRevision, event.Kv.ModRevision}
+			key = strayKey{event.Kv.CreateRevision, event.Kv.ModRevision, event.Kv.Lease}
 		}
 		e.strayKeys[string(event.Kv.Key)] = key
 	}
@@ -182,7 +182,8 @@ func (e *StrayEffects) planRepair(events []*mvccpb.Event, firstStray, revision i
 // followed the revisions from firstStray on.
 func (e *StrayEffects) canPrecedeStrays(putKeys []string, firstStray int64) bool {
 	for _, stray := range e.strayKeys {
-		if stray.createRevision >= firstStray {
+		// A lease may be a direct client's, which has no anchor, so a revert would delete its key.
+		if stray.createRevision >= firstStray || stray.lease != 0 {
 			return false
 		}
 	}
