@@ -17,8 +17,8 @@ const (
 	fenceTimeout = time.Second
 )
 
-// FenceOutdatedPrimaries stops each primary whose epoch another cluster has seen end, and each one outside sync mode that
-// has lost changes which this process has seen, until ctx ends. No orchestrator may be left to do so, or know of them.
+// FenceOutdatedPrimaries stops each primary whose epoch another cluster has seen end, and each one outside sync mode
+// that has lost changes which this process has seen, until ctx ends. The orchestrator may be gone, or know less.
 func FenceOutdatedPrimaries(ctx context.Context, listClusters func() []*Client, logger *slog.Logger) {
 	var witnesses map[*Client]replication.Witness
 	wakeup.RunEvery(ctx, witnessInterval, func() {

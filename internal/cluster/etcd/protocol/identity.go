@@ -85,7 +85,7 @@ func ParseOwnState(side Side, id MigrationID, response *pb.TxnResponse) (State, 
 // isSwapped reports whether s is of a standby, although its epoch names s.Side as the primary. The reader's plan then
 // has each cluster on the other side. A primary has a cursor in its own link only until the snapshot is published.
 func (s State) isSwapped() bool {
-	return s.Epoch.Primary == s.Side && s.Epoch.HasLink() && s.Cursor.Link == s.Epoch.Link &&
+	return s.Epoch.Primary == s.Side && s.Epoch.HasLink() && s.Cursor.Link != 0 && s.Cursor.Link == s.Epoch.Link &&
 		!s.Epoch.IsAwaitingSnapshot()
 }
 

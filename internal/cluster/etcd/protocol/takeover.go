@@ -167,12 +167,12 @@ func (e *StrayEffects) planRepair(events []*mvccpb.Event, firstStray, revision i
 		e.firstRevertedRevision = 0
 	}
 	for _, event := range events {
-		key := string(event.Kv.Key)
-		if event.Type == mvccpb.DELETE {
+		switch key := string(event.Kv.Key); {
+		case event.Type == mvccpb.DELETE:
 			e.misplacedKeys[key] = 0
-		} else if !isKept || e.strayKeys[key].modRevision != 0 {
+		case !isKept || e.strayKeys[key].modRevision != 0:
 			e.misplacedKeys[key] = revision
-		} else {
+		default:
 			delete(e.misplacedKeys, key) // The replay may have deleted it first.
 		}
 	}
