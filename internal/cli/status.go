@@ -167,7 +167,7 @@ func collectStatus(
 		view.Orchestration = core.FindOrchestration(knownSites, site)
 		observation := observers[index].GetObservation()
 		if site.IsEtcd() {
-			raiseLag(observation, knownSites, view.Orchestration)
+			addLeaderKnowledge(observation, knownSites, view.Orchestration)
 		}
 		status := core.DescribeSite(site, migration.Settings, observation, view)
 		if len(migration.Sites) > 1 {
@@ -178,16 +178,23 @@ func collectStatus(
 	return report
 }
 
-// raiseLag gives observation the lag that the orchestrator has measured. etcd does not record when it wrote a revision,
-// so this command's own measurement is at most as old as the command.
-func raiseLag(observation core.Observation, knownSites []core.SiteStatus, orchestration *core.Orchestration) {
+// addLeaderKnowledge gives observation of an etcd site what the orchestrator knows from before this command began.
+// etcd does not record when it wrote a revision, so the command's own lag is at most its age. Nor has the command seen
+// that a member which is silent now was idle earlier in the term.
+func addLeaderKnowledge(observation core.Observation, knownSites []core.SiteStatus, orchestration *core.Orchestration) {
 	for _, known := range knownSites {
 		if orchestration == nil || known.Orchestration != orchestration {
 			continue
 		}
-		for _, node := range slices.Concat(observation[core.RoleSource], observation[core.RoleTarget]) {
-			if node.Status != nil && node.Status.Lag > 0 {
-				node.Status.Lag = max(node.Status.Lag, known.MinLag)
+		for role, cluster := range []core.ClusterStatus{core.RoleSource: known.Source, core.RoleTarget: known.Target} {
+			for _, node := range observation[role] {
+				status := node.Status
+				if status != nil && status.Lag > 0 {
+					status.Lag = max(status.Lag, known.MinLag)
+				}
+				if status != nil && cluster.Healthy && cluster.Name == status.Cluster {
+					status.Adapter.Obstacle, status.Adapter.BlocksTakeover = cluster.Obstacle, cluster.BlocksTakeover
+				}
 			}
 		}
 	}

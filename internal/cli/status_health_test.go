@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/replication"
 )
 
 func TestStatusAndItsCheckFollowTheHealth(t *testing.T) {
@@ -32,5 +33,18 @@ func TestPartialClientCountIsALowerBound(t *testing.T) {
 	writeGroupTable(&table, core.SiteStatus{Groups: []core.GroupStatus{{WatchCount: 2, IsTargetCountPartial: true}}})
 	if !strings.Contains(table.String(), "\t0\t-\t-\t2+\t") {
 		t.Errorf("the table is %q, expected 0, two dashes and 2+", table.String())
+	}
+}
+
+func TestStatusTakesTheObstacleOfALeaderThatSeesTheCluster(t *testing.T) {
+	for isHealthy, expected := range map[bool]string{true: "", false: "a member is silent"} {
+		own := &replication.Status{Cluster: "old", Adapter: replication.AdapterStatus{Obstacle: "a member is silent"}}
+		known := core.SiteStatus{
+			Source: core.ClusterStatus{Name: "old", Healthy: isHealthy}, Orchestration: &core.Orchestration{},
+		}
+		addLeaderKnowledge(core.Observation{{{Status: own}}}, []core.SiteStatus{known}, known.Orchestration)
+		if own.Adapter.Obstacle != expected {
+			t.Errorf("with Healthy=%t the obstacle is %q, expected %q", isHealthy, own.Adapter.Obstacle, expected)
+		}
 	}
 }

@@ -87,6 +87,9 @@ type ClusterStatus struct {
 	WriteLatency     time.Duration     `json:"write_latency_ns"`
 	UnmanagedClients []string          `json:"unmanaged_clients,omitempty"`
 	Problems         []string          `json:"problems,omitempty"`
+	// Obstacle and BlocksTakeover are those of replication.AdapterStatus.
+	Obstacle       string `json:"obstacle,omitempty"`
+	BlocksTakeover bool   `json:"blocks_takeover,omitempty"`
 	// LacksCounts is true if KeyCount and LeaseCount are unknown.
 	LacksCounts bool `json:"lacks_counts,omitempty"`
 }
@@ -398,6 +401,7 @@ func (c *observedCluster) describeCluster() ClusterStatus {
 		Revision: c.latest.Visible.Revision, KeyCount: c.latest.KeyCount, LeaseCount: c.latest.LeaseCount,
 		Leader: c.leaderName, UnmanagedClients: c.listUnmanagedClients(),
 		LacksCounts: c.countVoters() == 0 || c.latest.Adapter.LacksCounts,
+		Obstacle:    c.latest.Adapter.Obstacle, BlocksTakeover: c.latest.Adapter.BlocksTakeover,
 	}
 	switch {
 	case len(c.recent) == 0:
