@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -139,11 +140,16 @@ func (n *Node) recordSlowApply(commands []state.Command, progress uint64, durati
 }
 
 // runWriteReleases frees the slots of abandoned writes, and releases the apply lock. A node's proposals keep their
-// order, so once its command is applied, the writes before it have been applied or lost.
+// order, so once its command is applied, the writes before it have been applied or lost. In sync mode they keep their
+// slots until the standby has them too, because each renewal waits for that.
 func (n *Node) runWriteReleases(ctx context.Context) {
+	// The slots bound these goroutines. The next release of the apply lock does not wait for them.
+	var releases sync.WaitGroup
+	defer releases.Wait()
 	for waitForSignal(ctx, n.endedWrites.added, 0) == nil {
 		permits := n.endedWrites.takePermits()
 		var command state.Command
+		var result state.Result
 		for _, permit := range permits {
 			if permit.applyLockID != 0 {
 				command.ReleaseApplyLocks = append(command.ReleaseApplyLocks, permit.applyLockID)
@@ -151,12 +157,20 @@ func (n *Node) runWriteReleases(ctx context.Context) {
 		}
 		// Only a primary applies clients' writes, and a standby forwards them also without a quorum.
 		if v := n.current.Load(); len(permits) > 0 && v.IsPrimary() {
-			_, _ = n.commit(ctx, command, v.role.Done()) // It fails only if the role has ended or the node stops.
+			result, _ = n.commit(ctx, command, v.role.Done()) // It fails only if the role has ended or the node stops.
 		}
-		for _, permit := range permits {
-			if permit.slots != nil {
-				n.admission.ReleaseUnanswered(permit.slots)
-			}
+		if permits = slices.DeleteFunc(permits, func(p writePermit) bool { return p.slots == nil }); len(permits) > 0 {
+			releases.Go(func() { n.releaseSlots(ctx, permits, result) })
 		}
+	}
+}
+
+// releaseSlots frees the slots of permits once result, which is zero if no command was applied, is visible or lost.
+func (n *Node) releaseSlots(ctx context.Context, permits []writePermit, result state.Result) {
+	if result.Sequence != 0 {
+		_ = n.waitUntilVisible(ctx, result) // It fails only if the role has ended or the node stops.
+	}
+	for _, permit := range permits {
+		n.admission.ReleaseUnanswered(permit.slots)
 	}
 }

@@ -84,6 +84,30 @@ func TestAbandonedWritesKeepTheirSlotsUntilTheyAreApplied(t *testing.T) {
 	}
 }
 
+func TestAbandonedWritesKeepTheirSlotsUntilTheStandbyHasThem(t *testing.T) {
+	const slotCount = 2048
+	s := startSite(t)
+	s.seed()
+	s.promote()
+	confirmed := s.target.do(newPut("key", "confirmed")).Revision
+	s.stopBridge()
+	for range 8 {
+		var writers sync.WaitGroup
+		for range slotCount / 2 {
+			request := newPut("key", "abandoned")
+			request.Timeout = 200 * time.Millisecond
+			writers.Go(func() { _, _ = s.target.nodes[0].Do(t.Context(), request) })
+		}
+		writers.Wait()
+	}
+	if count := s.target.getStatus(0).Position.Revision - confirmed; count > slotCount {
+		t.Errorf("%d writes are waiting for the standby; expected at most %d", count, slotCount)
+	}
+	s.startBridge()
+	_, err := s.target.nodes[0].Do(s.target.newContext(), newPut("key", "last"))
+	testsupport.RequireNoError(t, err)
+}
+
 func TestExclusiveWriteWaitsForAnotherNodesUntilTheTimeout(t *testing.T) {
 	const compareCount = 20
 	c := startLoadedCluster(t)
