@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"fmt"
 	"runtime"
 	"slices"
 	"testing"
@@ -33,4 +34,24 @@ func TestResponseToALargeRevisionTakesLessThanHalfOfItsCharge(t *testing.T) {
 	}
 	runtime.KeepAlive(table)
 	runtime.KeepAlive(update)
+}
+
+func TestRevisionsThatEachFitAMessageAreNotMergedBeyondIt(t *testing.T) {
+	var events []kv.Event
+	// The third revision alone exceeds the limit, and must stay whole.
+	for index, eventCount := range []int{2, 7, 9, 1, 1} {
+		pair := kv.KeyValue{Key: []byte("key"), Value: make([]byte, 500_000), ModRevision: kv.Revision(index + 2)}
+		events = append(events, slices.Repeat([]kv.Event{{KV: pair}}, eventCount)...)
+	}
+	table := newTestTable()
+	table.handleRequest(newCreateRequest(2), 100, false)
+	table.responses = nil
+	testsupport.RequireNoError(t, table.handleUpdate(&kv.Update{Watches: []kv.WatchEvents{{ID: 1, Events: events}}}))
+	var responses []string
+	for _, response := range table.responses {
+		responses = append(responses, fmt.Sprintf("%d at %d", len(response.Events), response.Header.Revision))
+	}
+	if expected := []string{"2 at 2", "7 at 3", "9 at 4", "2 at 6"}; !slices.Equal(responses, expected) {
+		t.Errorf("the responses have the event counts %q, expected %q", responses, expected)
+	}
 }

@@ -285,6 +285,9 @@ func (t *watchTable) addEvents(w *watch, events []kv.Event) {
 			count = countFragmentEvents(remaining, maxFragmentBytes)
 		case t.library == replication.LibraryNode && w.progressNotify:
 			count, revision = splitNodeResponse(remaining)
+		default:
+			count = countWholeRevisionEvents(remaining)
+			revision = remaining[count-1].KV.ModRevision
 		}
 		response := &pb.WatchResponse{
 			Header: t.newHeader(revision), WatchId: w.etcdID, Fragment: w.fragment && count < len(remaining),
@@ -320,6 +323,24 @@ func (w *watch) setEvents(response *pb.WatchResponse, events []kv.Event) {
 		encoded, _ = proto.MarshalOptions{}.MarshalAppend(encoded, single) // Only a string can fail.
 	}
 	response.ProtoReflect().SetUnknown(encoded)
+}
+
+// countWholeRevisionEvents returns how many of events the next response holds. It joins revisions only within
+// maxNodeResponseBytes, which is also gRPC's default limit. An event's size exceeds that of its encoding.
+func countWholeRevisionEvents(events []kv.Event) int {
+	if events[0].KV.ModRevision == events[len(events)-1].KV.ModRevision {
+		return len(events)
+	}
+	size, revisionStart := 0, 0
+	for index, event := range events {
+		if event.KV.ModRevision != events[revisionStart].KV.ModRevision {
+			revisionStart = index
+		}
+		if size += event.GetSize(); size > maxNodeResponseBytes && revisionStart > 0 {
+			return revisionStart
+		}
+	}
+	return len(events)
 }
 
 // splitNodeResponse returns how many of events the next response to the npm package holds, and its header revision.
