@@ -43,7 +43,7 @@ timer, and renewals are exempt. By itself, on the overloaded variant:
 | after | 0 | 0 | 2,163 | 974 MiB |
 
 The collapsed run also reported a missed event and an incomplete final scan. Both came from the harness: it stopped waiting
-for the backlog after 30 s, and writes committed after its scan. That is not fixed; such a run has already failed.
+for the backlog after 30 s, and writes committed after its scan. Such a run now [fails as `drain_timeout`](bugs/bug-slow-watch-counts-as-missed-event.md).
 
 ## One page for each round trip
 
