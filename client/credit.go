@@ -92,8 +92,10 @@ func (c *Client) admitAllWaiters() {
 
 // recordAttempt follows an attempt that took latency, and whose error is err.
 func (k *call) recordAttempt(ctx context.Context, endedAt time.Time, latency time.Duration, err error) {
-	switch w := &k.client.windows[k.window]; {
+	switch w, config := &k.client.windows[k.window], &k.client.config; {
 	case k.request.Renew != nil:
+	case config.IsPool || config.IsForwarder:
+		// Many applications share this client, and the short timeouts of one must not limit the others.
 	case err == nil:
 		w.timeoutLimit.RecordReply(latency, k.request.Timeout)
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):

@@ -27,13 +27,15 @@ type heldPuts struct {
 	arrivedCount atomic.Int64
 }
 
-func startHeldPuts(t *testing.T, endsCancelledPuts bool) (context.Context, *heldPuts) {
+func startHeldPuts(t *testing.T, endsCancelledPuts, isPool bool) (context.Context, *heldPuts) {
 	t.Parallel()
 	site := clienttest.StartSite(t)
 	for _, cluster := range []int{clienttest.Source, clienttest.Target} {
 		site.SetFaults(cluster, clienttest.Faults{Credit: testCredit})
 	}
-	c := clienttest.StartClient(t, site.GetConfig())
+	config := site.GetConfig()
+	config.IsPool = isPool
+	c := clienttest.StartClient(t, config)
 	waitForCluster(t, c, clienttest.Source)
 	h := &heldPuts{Client: c, site: site, releases: map[string]chan struct{}{}}
 	for _, key := range []string{"early", "late"} {
@@ -85,7 +87,7 @@ func (h *heldPuts) requireNoCredit(ctx context.Context, t *testing.T) {
 }
 
 func TestCancelledRequestHoldsItsCreditUntilTheNodeEndsIt(t *testing.T) {
-	ctx, h := startHeldPuts(t, false)
+	ctx, h := startHeldPuts(t, false, false)
 	cancelled, cancel := context.WithCancel(ctx)
 	early := h.startPuts(cancelled, t, "early", testCredit, testCredit)
 	cancel()
@@ -102,7 +104,7 @@ func TestCancelledRequestHoldsItsCreditUntilTheNodeEndsIt(t *testing.T) {
 }
 
 func TestClientWithoutASessionKeepsItsLastCredit(t *testing.T) {
-	ctx, h := startHeldPuts(t, true)
+	ctx, h := startHeldPuts(t, true, false)
 	cancelled, cancel := context.WithCancel(ctx)
 	early := h.startPuts(cancelled, t, "early", testCredit, testCredit)
 	for _, node := range slices.Concat(h.site.Nodes[clienttest.Target], h.site.Nodes[clienttest.Source]) {
@@ -124,14 +126,31 @@ func (c expiringContext) Err() error {
 	return nil
 }
 
-func TestTimeoutsLowerTheNumberOfRequestsInProgress(t *testing.T) {
-	ctx, h := startHeldPuts(t, true)
+// expirePuts lets testCredit puts time out on a node.
+func (h *heldPuts) expirePuts(ctx context.Context, t *testing.T) {
+	t.Helper()
 	expiring, expire := context.WithCancel(ctx)
 	early := h.startPuts(expiringContext{expiring}, t, "early", testCredit, testCredit)
 	expire()
 	if err := early.Wait(); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("a held put returned %v, expected a timeout", err)
 	}
+}
+
+func TestTimeoutsOfOneApplicationDoNotLimitAGatewaysPool(t *testing.T) {
+	ctx, h := startHeldPuts(t, true, true)
+	h.expirePuts(ctx, t)
+	// A limit would end 10s after the timeouts.
+	ctx, cancel := context.WithTimeout(ctx, 9*time.Second)
+	defer cancel()
+	late := h.startPuts(ctx, t, "late", testCredit, 2*testCredit)
+	close(h.releases["late"])
+	testsupport.RequireNoError(t, late.Wait())
+}
+
+func TestTimeoutsLowerTheNumberOfRequestsInProgress(t *testing.T) {
+	ctx, h := startHeldPuts(t, true, false)
+	h.expirePuts(ctx, t)
 	late := h.startPuts(ctx, t, "late", 2, testCredit+2)
 	h.requireNoCredit(ctx, t)
 	close(h.releases["late"])

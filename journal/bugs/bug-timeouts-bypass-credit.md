@@ -14,7 +14,7 @@
 
 1. A cancelled request counts against its session's credit until the node has ended it. One call of each kind may always be in progress.
 2. The last credit applies while there is no session.
-3. Each timeout of a request that was sent lowers the client's own limit by 4, down to 2. A reply raises it by 1, or by a quarter if it took over a quarter of its timeout. The limit ends 10 s after the last timeout.
+3. Each timeout of a request that was sent lowers the client's own limit by 4, down to 2. A reply raises it by 1, or by a quarter if it took over a quarter of its timeout. The limit ends 10 s after the last timeout. The clients inside a gateway have none, because one application's short timeouts would limit the others.
 
 | Rejected | Why |
 |---|---|
@@ -26,4 +26,4 @@
 
 **Cost.** After an outage in which calls timed out, a client starts again from 2 requests of each kind, and doubles that with each round trip. A client that loses more than 1 call in 17 to timeouts, and whose replies are slow, is throttled.
 
-**Tests.** `TestCancelledRequestHoldsItsCreditUntilTheNodeEndsIt`, `TestClientWithoutASessionKeepsItsLastCredit`, `TestTimeoutsLowerTheNumberOfRequestsInProgress` and `TestTimeoutLimitFollowsTimeoutsAndReplies`. The simulation runs the limit, but not the first rule. With the limit, it keeps its throughput even without the node's target queueing delay, so that mutation is now caught by the late recovery.
+**Tests.** `TestCancelledRequestHoldsItsCreditUntilTheNodeEndsIt`, `TestClientWithoutASessionKeepsItsLastCredit`, `TestTimeoutsLowerTheNumberOfRequestsInProgress`, `TestTimeoutsOfOneApplicationDoNotLimitAGatewaysPool` and `TestTimeoutLimitFollowsTimeoutsAndReplies`. The simulation runs the limit, but not the first rule. With the limit, it keeps its throughput even without the node's target queueing delay, so that mutation is now caught by the late recovery.
