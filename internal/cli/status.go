@@ -85,6 +85,9 @@ in _ns is in nanoseconds.`,
 		if err != nil {
 			return err
 		}
+		if err := checkEtcdFiles(sites); err != nil {
+			return err
+		}
 		credentials, err := loadOperatorCredentials(command, migration)
 		if err != nil {
 			return err
@@ -124,6 +127,18 @@ in _ns is in nanoseconds.`,
 		}
 	}
 	return command
+}
+
+// checkEtcdFiles fails if this machine cannot use the tls files of an etcd cluster, which would read as its outage.
+func checkEtcdFiles(sites []plan.Site) error {
+	for _, site := range sites {
+		for _, cluster := range site.ListClusters() {
+			if _, err := cluster.TLS.LoadClientConfig(); err != nil {
+				return fmt.Errorf("the tls files of cluster %s of site %s: %w", cluster.Name, site.Name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // startObservers polls the sites until stop is called. It returns after the first answers.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/orchestrator/core"
+	"github.com/zorvanne/cutover/internal/plan"
 	"github.com/zorvanne/cutover/internal/replication"
 )
 
@@ -46,5 +47,16 @@ func TestStatusTakesTheObstacleOfALeaderThatSeesTheCluster(t *testing.T) {
 		if own.Adapter.Obstacle != expected {
 			t.Errorf("with Healthy=%t the obstacle is %q, expected %q", isHealthy, own.Adapter.Obstacle, expected)
 		}
+	}
+}
+
+func TestUnusableEtcdFileIsAnErrorOfTheCommand(t *testing.T) {
+	site, path := plan.Site{Source: plan.Cluster{Name: "old"}}, t.TempDir()+"/missing.crt"
+	if err := checkEtcdFiles([]plan.Site{site}); err != nil {
+		t.Fatalf("without TLS the error is %v", err)
+	}
+	site.Source.TLS = plan.TLSFiles{Cert: path, Key: path}
+	if err := checkEtcdFiles([]plan.Site{site}); err == nil || !strings.Contains(err.Error(), path) {
+		t.Fatalf("the error is %v, expected it to name %s", err, path)
 	}
 }

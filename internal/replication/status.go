@@ -138,7 +138,7 @@ type Status struct {
 	// MirroringBridge names the bridge that is reading this node's changes, if there is one.
 	MirroringBridge string `field:"30" json:"mirroring_bridge"`
 	// Bridges is nil from v0.3.0, and in the answer to a bridge. On an etcd site only the gateways set it.
-	Bridges *BridgeList `field:"57" json:"-"`
+	Bridges *BridgeList `field:"43" json:"-"`
 	// ConnectedPeers names the other nodes of this cluster that have answered this node within the last second.
 	ConnectedPeers []string `field:"31" json:"connected_peers"`
 	// Membership is the newest that this node knows.

@@ -11,10 +11,13 @@
 | A v2 node that was down or refused the identity was skipped. | It warns. |
 | On a busy machine `status` showed 0 keys and leases for etcd. | A cluster that has not been counted yet has `-`. |
 | `status` advised a `seed` that lacked an id, and only itself after the loss of an async etcd primary. | It names `init`, and the manual's procedure. |
+| With the previous migration's plan, `status` advised emptying the running standby. | It raises `plan_differs`, and its last line advises only the running plan. |
+| An unusable `tls` file on the operator's machine read as an outage. | `status` fails with the file's error. |
 
 **Cause.** Each took a missing observation for a good one.
 
-**What remains.** A member with flags may also have `ETCD_AUTO_COMPACTION_RETENTION`. `/debug/vars` has only its command
+**What remains.** A bridge whose plan lacks the migration id still counts as running; the message of the seed that it loses
+now names that cause. A member with flags may also have `ETCD_AUTO_COMPACTION_RETENTION`. `/debug/vars` has only its command
 line, and a compaction looks the same whoever asked for it. Warning of every member was rejected, because that would hide
 the warnings that have evidence; the passing line says what it cannot see. etcd reports no client's address either, and
 its request counters include the gateways' calls, so a client that bypasses them shows only by its effects.

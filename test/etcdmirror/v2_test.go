@@ -327,7 +327,7 @@ func TestInspectionRefusesWhatV2CannotCarry(t *testing.T) {
 	s := &realSite{tb: t, clusters: [2]*realCluster{source, target}}
 	source.start()
 	adapter := s.startAdapter()
-	requireFailures(t, adapter)
+	requireFailures(t, adapter, "target") // It does not run yet.
 
 	source.children[0].Kill()
 	source.start("--max-txn-ops", "129", "--max-request-bytes", fmt.Sprint(1536<<10+1))

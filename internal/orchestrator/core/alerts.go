@@ -172,8 +172,7 @@ func (f *observedStatus) checkPlan() *refusal {
 	if running == nil {
 		return nil
 	}
-	isOtherSiteMigrating := running.Site.Name != f.site.Name && running.Transition.To.Mode != replication.ModeStandalone
-	if running.Running == nil && f.isStandalone() && !isOtherSiteMigrating {
+	if running.Running == nil && f.isStandalone() && running.Transition.To.Mode == replication.ModeStandalone {
 		return nil
 	}
 	given := f.givenPlan

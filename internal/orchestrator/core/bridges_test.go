@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -86,7 +87,20 @@ func TestFileThatSeveralProcessesReportHasOneWarning(t *testing.T) {
 		certificates = append(certificates, replication.Certificate{Name: "of file tls.crt", Process: process})
 	}
 	if warnings := ListExpiring(certificates, time.Now(), 0); len(warnings) != 1 ||
-		!strings.Contains(warnings[0], "tls.crt (on first, second) expires") {
+		!strings.Contains(warnings[0], "Z on first, second; next") {
 		t.Errorf("the warnings are %q, expected one that names both processes", warnings)
+	}
+}
+
+func TestStatusWithThePlanOfAnotherMigrationAdvisesOnlyTheRunningPlan(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed", "promote")
+	earlier := s.Site
+	earlier.Source.Name, earlier.Target = "first", s.Source
+	status := DescribeSite(earlier, s.plan.Settings, Observation{RoleTarget: s.views[RoleSource]},
+		s.getOrchestratorView())
+	hasAlert := slices.ContainsFunc(status.Alerts, func(alert Alert) bool { return alert.Kind == AlertPlanDiffers })
+	if !hasAlert || !strings.HasPrefix(status.Next, "use the running plan") {
+		t.Errorf("the alerts are %+v, and the next command is %q", status.Alerts, status.Next)
 	}
 }

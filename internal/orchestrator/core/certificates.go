@@ -28,15 +28,16 @@ func ListExpiring(certificates []replication.Certificate, now time.Time, minRema
 		if names = slices.Compact(slices.Sorted(slices.Values(names))); names[0] == "" {
 			names = names[1:]
 		}
+		expiry := end.UTC().Format(time.RFC3339)
 		if len(names) > 0 {
-			certificate.Name += " (on " + formatList(names) + ")"
+			expiry += " on " + formatList(names)
 		}
 		remedy := "cutover certs --renew, and copy its directory"
 		if certificate.IsExternal {
 			remedy = "replace its files"
 		}
 		warnings = append(warnings, fmt.Sprintf("the certificate %s expires at %s; next: %s", certificate.Name,
-			end.UTC().Format(time.RFC3339), remedy))
+			expiry, remedy))
 	}
 	slices.Sort(warnings)
 	return slices.Compact(warnings)

@@ -32,7 +32,8 @@ func (c *observedCluster) checkMembership() *refusal {
 	if len(c.Endpoints) != len(voters) || slices.ContainsFunc(c.recent, isNoVoter) ||
 		slices.ContainsFunc(c.describeTopology(&c.latest.Control.Topology).Nodes, isUnplanned) {
 		return refusePermanently(
-			"put the addresses of cutover member list in the plan, run cutover resume, and restart the bridges",
+			"repeat an interrupted cutover member command; or put the addresses of cutover member list in the plan, "+
+				"run cutover resume, and restart the bridges",
 			"cluster %s has the voters %s, but the plan's endpoints %s are not exactly theirs",
 			c.Name, strings.Join(voters, ", "), strings.Join(c.Endpoints, ", "))
 	}

@@ -100,8 +100,8 @@ func (t *tick) runSnapshotSeed() {
 	case reason != "":
 		if operation.TaskStarted && link.State == replication.LinkBroken && link.SeedID == t.record.Seed &&
 			t.record.SeedEpoch == t.configuration.Epoch {
-			t.setLastRecovery("seed %d was given up, because cluster %s could not follow it",
-				link.SeedID, t.standby.Name)
+			t.setLastRecovery("seed %d was given up, because cluster %s could not follow it; check that a bridge runs "+
+				"with this plan's migration id", link.SeedID, t.standby.Name)
 		}
 		if t.passesFirstInspection() {
 			t.openSeed(reason)

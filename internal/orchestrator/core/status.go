@@ -457,6 +457,10 @@ func (f *observedSite) countUnacknowledgedRevisions() kv.Revision {
 
 func (f *observedSite) suggestCommand(orchestration *Orchestration) string {
 	switch {
+	case orchestration != nil && orchestration.Transition.To.Mode != replication.ModeStandalone &&
+		(!orchestration.describesClustersOf(f.site) || orchestration.Site.Migration != f.site.Migration):
+		// Advice for another migration could erase a cluster of this one.
+		return "use the running plan, which has other clusters or another migration id"
 	case f.isAsyncPrimaryLost():
 		return fmt.Sprintf("bring back cluster %s; only if it is lost for good, %s", f.primary.Name,
 			f.describeOverride(f.standby))
