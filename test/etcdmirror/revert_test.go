@@ -129,6 +129,7 @@ func (r scriptedRun) isServedAfterRevert(witnesses ...*process) bool {
 func TestRevertIsFoundByAProcessThatHasReadThePrimary(t *testing.T) {
 	for name, getWitness := range map[string]func(scriptedRun) *process{
 		"orchestrator": func(r scriptedRun) *process { return r.processes[len(r.processes)-1] },
+		"bridge":       func(r scriptedRun) *process { return r.bridges[0] },
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, func(r scriptedRun) {

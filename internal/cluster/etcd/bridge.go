@@ -49,6 +49,8 @@ type Bridge struct {
 	isSending atomic.Bool
 	// isVerified is indexed by the standby. It is true from a verifyPrimary until an error, as a restart would cause.
 	isVerified [2]bool
+	// lastStates has by side the state that the mirror from that cluster has last read.
+	lastStates [2]protocol.State
 	// newLeases is indexed by the standby.
 	newLeases [2]leaseQueue
 }
@@ -76,10 +78,11 @@ func (b *Bridge) repeatTask(ctx context.Context, standby protocol.Side, interval
 
 // openMirror returns the mirror to standby, and the state of the other cluster.
 func (b *Bridge) openMirror(ctx context.Context, standby protocol.Side) (*protocol.Mirror, protocol.State, error) {
-	from, err := b.ReadState(ctx, standby.GetOther(), 0)
+	from, err := b.readStateAfter(ctx, standby.GetOther(), b.lastStates[standby.GetOther()])
 	if err != nil {
 		return nil, from, err
 	}
+	b.lastStates[from.Side] = from
 	to, err := b.ReadState(ctx, standby, 0)
 	if err != nil {
 		return nil, from, err
