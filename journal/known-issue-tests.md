@@ -14,4 +14,13 @@ These open bugs were listed in the README without a test. Each now has an expect
 
 The simulated bulk write of `TestKnownIssueSlowReplayDelaysEveryClient` is a delay of the primary's watches. It shows that other clients wait, and not how long a real delete takes.
 
-Rows that need a load, a slow network or a real client's timers still have no test.
+Four more need real processes or timers:
+
+| Issue | What the test does |
+|---|---|
+| A slow lease clock | Adds a round trip of 2 s to the link in sync mode. |
+| A wrong MTU on every node | Drops each node's packets of over 1,400 bytes. |
+| W12 | Starts 100 default npm clients that list five stopped hosts. |
+| W13 | Pauses both gateways of retired nodes for 9 s, and 4 s later one. The wait was 4.7 to 5.4 s in about half of the attempts, so the test makes up to 12, and CI omits it. The router's simulation did not show it, and the cause was not traced. |
+
+The other rows are timings at scale, and name a scenario with their trigger. Those were not run again, except `stock-etcd-faults.yaml`. E7 could not be shown in the etcd simulation, whose calls have a timeout of their own.

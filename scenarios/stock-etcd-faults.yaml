@@ -1,5 +1,5 @@
 # The load of stock-etcd.yaml, with one fault at a time in each phase, and the loss of the whole target after the last
-# promote. It sets no latency limit: a stock client does not repeat a write whose server has failed.
+# promote. A stock client does not repeat a write whose server has failed, so the load of 2 s may fail in all.
 stock_etcd: true
 gateway_count: 3
 compaction_interval_s: 10
@@ -72,4 +72,10 @@ steps:
     events:
       - {action: destroy, target: new_cluster, offset_s: 1}
 limits:
+  max_write_latency_ms: 2000
+  max_failed_write_count: 2000
+  max_read_latency_ms: 2000
+  max_staleness_ms: 2000
+  # Known issue E7: a call waits for the 3 s in which its gateway is cut off.
+  max_fault_latency_ms: 5000
   max_compacted_watch_count: 0

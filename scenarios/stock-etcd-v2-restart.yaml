@@ -41,4 +41,9 @@ steps:
     duration_s: 8
     events:
       - {action: kill, target: new_cluster, offset_s: 1, duration_s: 0.1}
-limits: {max_compacted_watch_count: 0}
+limits:
+  max_write_latency_ms: 2000
+  max_failed_write_count: 2000
+  max_read_latency_ms: 2000
+  max_staleness_ms: 2000
+  max_compacted_watch_count: 0

@@ -80,9 +80,27 @@ func TestDegradedLinkDelaysNoRequestByTwoSeconds(t *testing.T) {
 	}
 }
 
+func TestKnownIssueWrongMTUOnEveryNodeStopsSmallWrites(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t)
+	writer := c.openLibraryClient()
+	putKey := func(ctx context.Context) error { return writer.put(ctx, "key", "value") }
+	for _, n := range c.nodes {
+		fault{filter: newDropFilter(loadLength, 1400)}.inject(t, n, true)
+	}
+	var writes waitSummary
+	for start := time.Now(); writes.longestWait <= maxWait && time.Since(start) < setupTimeout; {
+		writes.measureRequest(putKey)
+		time.Sleep(requestInterval)
+	}
+	testsupport.ExpectFailure(t, "raft-progress-record", writes.longestWait > maxWait,
+		"the longest put took %v", &writes)
+}
+
 // TestCutOffNodeReturnsOverBusyLinks loads the leader's uplink by half, so that the catch-up can fill it.
 // It has no clientv3, which leaves an unresponsive server only by its own pings.
 func TestCutOffNodeReturnsOverBusyLinks(t *testing.T) {
+	t.Parallel()
 	for offset, role := range []string{"leader", "follower"} {
 		t.Run(role, func(t *testing.T) {
 			t.Parallel()

@@ -346,7 +346,7 @@ func (s *simulation) finishMigration() {
 			s.reportViolation("disruption without a fault: %d restores; %s", s.stepCounts["restore"],
 				s.getRecord().LastRecovery)
 		case handoverCount >= expectedCount && s.getPrimary() == protocol.Target &&
-			s.runStep(core.Step{Action: core.ActionRetire}, 2*longTTL*time.Second):
+			s.runStep(core.Step{Action: core.ActionRetire}, 70*time.Second):
 			s.checkRetiredSite()
 			return
 		case s.takeGuidedStep(10 * time.Second):

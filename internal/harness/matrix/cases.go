@@ -26,7 +26,9 @@ const (
 	maxWaitMS       = 2000
 	// maxExpiryDelayMS allows for the stall of one fault, and the deferral that its late renewals cause.
 	maxExpiryDelayMS = 6000
-	gatewayCount     = 3
+	// maxFailedWritesPerFault is the load of etcdLoadFile in maxWaitMS, at scale 1.
+	maxFailedWritesPerFault = 2000
+	gatewayCount            = 3
 	// bulkKeyCount keys take the mirror about a second to delete.
 	bulkKeyCount = 100_000
 )
@@ -229,8 +231,11 @@ func (b *caseBuilder) encodeScenario(load []byte) ([]byte, error) {
 		"max_lease_expiry_delay_ms": maxExpiryDelayMS, "max_compacted_watch_count": 0,
 	}
 	if b.isStockEtcd {
-		// A stock client does not repeat a write whose server has failed, so the fault windows have no limit.
-		file.Limits = fields{"max_compacted_watch_count": 0}
+		// A stock client waits for a gateway that is paused or cut off, and does not repeat a write whose server has
+		// failed. Each handover restarts every TTL.
+		file.Limits["max_fault_latency_ms"] = faultSeconds*1000 + maxWaitMS
+		file.Limits["max_failed_write_count"] = int(b.scale * float64(len(b.faults)*maxFailedWritesPerFault))
+		delete(file.Limits, "max_lease_expiry_delay_ms")
 	}
 	return yaml.Marshal(&file)
 }

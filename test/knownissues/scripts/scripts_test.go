@@ -31,6 +31,7 @@ func TestScripts(t *testing.T) {
 	for _, path := range paths {
 		name := strings.TrimSuffix(filepath.Base(path), ".sh")
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 			defer cancel()
 			command := exec.CommandContext(ctx, path, binary)
