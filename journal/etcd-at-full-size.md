@@ -72,8 +72,8 @@ In the last five runs the orchestrators were restarted in turn during the seed, 
 - **Gateways send everything to the leader.** At 1,750 writes/s it sent 7,300 watch responses, 3,700 renewals and 2,400 other answers a second, on 2.7 cores, with a flat profile. Direct clients spread over three members.
   Sending writes to followers was not built: the inspection, the counts and the backlogs stall followers for seconds on purpose, which would fail those writes.
 - **An etcd standby's leader has several jobs.** Each bridge renews every lease there and lists all anchors, at 0.1 to 0.3 s a listing. In sync mode the gateways' renewals and reads come on top, and a promote renews all leases again.
-  In the second promote at 1,680 writes/s, that leader had 11 to 30% idle time, and its followers mostly over 75%. That this causes both collapses is a guess, and no fix was tried. The first to try: one bridge renews, and only when no gateway has.
-- **The verification inspects the source again,** and a mirror lag above the gate for a few seconds interrupts it, after which it starts over.
+  In the second promote at 1,680 writes/s, that leader had 11 to 30% idle time, and its followers mostly over 75%. That this caused both collapses is a guess. [That work was later reduced](etcd-lease-load.md), without another run at this size.
+- **The verification inspects the source again,** and a mirror lag above the gate for a few seconds [interrupted it](bugs/bug-verification-restarts-after-lag.md).
 - **A mass expiry is final.** etcd 3.5 then spends its time on revocations, and the clients' replacements expire too.
 
 ## The skewed load and the kills
@@ -86,7 +86,7 @@ Each cell is one run: the longest write, the longest staleness, and the stolen t
 | The same on four machines: source, target with bridges, gateways, load | | 662 ms, 606 ms, 2 to 32%; 137, 354, 1 to 23%; 146, 388, 0 to 9% |
 | `stock-etcd-kills.yaml`, one machine of 8 cores | 1,525 ms, 9%; 1,347, 2%; 1,379, 2%, all in fault windows | **A write failed outside a fault window**, 28% |
 
-The load needs 5.6 of those 8 cores. The two columns were not alternated, so the rise of stolen time is only the likely reason for the worse one. `stock-etcd-kills.yaml` already had its limit of 2 s again.
+The load needs 5.6 of those 8 cores. The two columns were not alternated, and [alternated runs](etcd-lease-load.md#the-suspected-regression) later showed no regression. `stock-etcd-kills.yaml` already had its limit of 2 s again.
 
 ## The fault matrix
 
@@ -97,7 +97,8 @@ The load needs 5.6 of those 8 cores. The two columns were not alternated, so the
 | Beside two other topologies; stopped | 2 passed, and `etcd-003` lost a lease while those cores were saturated. |
 | Before the fixes | 20 of 24 passed. `etcd-007` and `etcd-013` were misjudged. `etcd-load-004` and `-006` lost leases in a delete of 100,000 keys, while tests shared the cores. |
 | Those four after the first fixes, one at a time | All passed. That does not separate the fixes from the lower load. |
-| After the fixes, except the inspection's | 22 of 24 passed, beside a full CI run. `etcd-load-003` and `-004` **lost leases** after a delete of 100,000 keys had timed out. The first had passed before. Plain etcd was not run under that fault, so this stays open. |
+| After the fixes, except the inspection's | 22 of 24 passed, beside a full CI run. `etcd-load-003` and `-004` **lost leases** after a delete of 100,000 keys had timed out. The first had passed before. Renewals had [waited for its replay](bugs/bug-slow-replay-expires-leases.md). |
+| After that fix, on six cores, with the restored checks | 24 of 24 passed. The longest read in a delete of 100,000 keys took 3.3 s. Earlier that hour, on busier cores and without the fix, `etcd-load-004` had lost a lease again. |
 
 While a bridge kept its reader after every failed call, seed 342 of the simulation made no progress: the orchestrator's log had lost a detach, and the source then stopped answering for good.
 That resembles the [documented manual case](../docs/migrate-etcd.md#losing-a-cluster), and was not traced further. The bridge now does so only with a long backlog, which the simulation never has.

@@ -83,7 +83,7 @@ duration of the last listing, between 0.25 and 2 s, and does not sleep.
 | One listing and one sleep for each 2,000 leases | Not built. At 0.3 s for a listing, that is under 4,000 renewals a second, and 60,000 leases of 10 s need 6,000. |
 | Follow the anchors by a watch | Not built. Older releases report no progress for a range, so each bridge would get all events, and a lagging watch would hide a short lease. |
 
-So each bridge still reads all anchors up to four times a second. The director's pass over all leases is unchanged: it runs beside the bridges' and the clients' renewals.
+Each bridge then still read all anchors up to four times a second, and the director renewed all leases at once. [Both have changed](etcd-lease-load.md).
 
 ## The read of a renewal
 

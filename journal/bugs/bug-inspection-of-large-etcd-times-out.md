@@ -10,4 +10,4 @@
 
 **Cost.** An inspection that hangs is reported later. The verification's own scan still has 2 minutes.
 
-**Test.** `TestInspectionOfLargeClustersOutlastsOneScan` in `internal/orchestrator/core` covers the step's timeout. Only the runs cover the driver's.
+**Test.** `TestInspectionOfLargeClustersOutlastsOneScan` in `internal/orchestrator/core` covers the step's timeout, and fails with the old one. Only the runs cover the driver's.

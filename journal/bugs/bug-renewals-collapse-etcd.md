@@ -27,3 +27,4 @@ etcd's own `too many requests` appeared in these runs. It has the code `Unknown`
 **Cost.** A renewal can wait 50 ms for a worker, and for a whole batch under overload. If only the link from a gateway to the leader fails, new renewals wait up to 1.2 s instead of 0.3 s, as those in progress did.
 
 **Tests.** `gateway_renewer_test.go`, `TestSlowLeaderKeepsItsRenewalsUntilItFailsOrIsDeposed` and `TestRefusalOfABackloggedMemberIsNoUnknownOutcome` in `internal/cluster/etcd`.
+Each of ten parts of the fix was later removed in turn. The tests caught nine. None noticed a `Renewer` that inspects every slow lease, which `TestSlowRenewalOfALeaseWithTimeLeftIsNotInspected` now does.

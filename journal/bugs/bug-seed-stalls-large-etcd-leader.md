@@ -14,3 +14,4 @@ By reading, a third cause: one failed call to the standby closed a bridge's read
 **Cost.** The two members are read in turn instead of concurrently. The inspection of 2,000,000 keys under load takes 60 to 110 s.
 
 **Tests.** `TestComparisonCountsOnlyOnePageAtATimeOnTheLeader`, `TestSnapshotOfASeedComesFromAFollower` and `TestMirrorKeepsItsReaderThroughAShortStallOfTheStandby` in `internal/cluster/etcd`.
+Each fails when its part of the fix is removed.
