@@ -1,6 +1,8 @@
 package proxy_test
 
 import (
+	"io"
+	"log/slog"
 	"net"
 	"sync"
 	"testing"
@@ -8,6 +10,8 @@ import (
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/base/version"
+	"github.com/zorvanne/cutover/internal/flow/budget"
+	"github.com/zorvanne/cutover/internal/gateway/proxy"
 	"github.com/zorvanne/cutover/internal/network/socket"
 	"github.com/zorvanne/cutover/internal/wire"
 	"github.com/zorvanne/cutover/internal/wire/mux"
@@ -44,6 +48,22 @@ func TestUnresponsiveNodeEndsOnlyItsSessions(t *testing.T) {
 	})
 	session, _ = openSession(t, connection, unresponsive, kv.Hello{})
 	requireEcho(t, session, []byte("value"))
+}
+
+func TestStatusShowsAFailedLinkBeforeItsLossIsLogged(t *testing.T) {
+	t.Parallel()
+	node := startNode(t, codec.V1)
+	logReader, logWriter := io.Pipe()
+	defer logReader.Close()
+	gateway := startGatewayOn(t, listenOnLoopback(t), budget.DefaultLimits,
+		proxy.Config{Topology: newTopology(1, node), Logger: slog.New(slog.NewTextHandler(logWriter, nil))})
+	node.gate.SetBlocked(true)
+	// The rest of the line stays unread, which holds the link's goroutine.
+	_, err := logReader.Read(make([]byte, 1))
+	testsupport.RequireNoError(t, err)
+	if status := gateway.GetStatus().Nodes[0]; status.Problem == "" {
+		t.Errorf("the status is %+v, expected a problem", status)
+	}
 }
 
 func TestGatewayWithoutAServingNodeTellsItsClients(t *testing.T) {

@@ -203,7 +203,9 @@ func startDetectingGateway(t testing.TB, nodes ...*mockNode) testGateway {
 
 func startGatewayOn(t testing.TB, listener net.Listener, limits budget.Limits, config proxy.Config) testGateway {
 	budgets := budget.NewSet(limits)
-	config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil))
+	}
 	g := testGateway{Proxy: proxy.Start(config), address: listener.Addr().String(), budget: budgets.Clients}
 	t.Cleanup(g.Close)
 	g.stop = startServer(t, codec.V1, listener, wireserver.Backend{Proxy: g.Proxy, Budgets: budgets})

@@ -57,7 +57,11 @@ func (p *Proxy) GetStatus() Status {
 	}
 	for _, known := range *p.nodes.Load() {
 		described := NodeStatus{Cluster: known.cluster, Address: known.target.Address}
-		if connected, err := known.getLink(); err != nil {
+		connected, err := known.getLink()
+		if err == nil {
+			err = connected.connection.Err()
+		}
+		if err != nil {
 			described.Problem = err.Error()
 		} else {
 			connected.fillStatus(&described)
