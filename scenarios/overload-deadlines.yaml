@@ -1,7 +1,7 @@
 # Two overloads of 20 s in async mode, with one of two groups moved, and two in sync mode. Requests time out after 3 s.
 # No lease may be lost, no leader may change, and from 5 s after each overload a write may wait at most 2 s.
 # Set the two values of rate_multiplier to twice and four times the capacity of the servers' cores.
-# At that depth it fails: see the known issue W5 in README.md.
+# At that depth it can fail: see the known issue W5 in README.md.
 compaction_interval_s: 30
 keyspaces:
   state: {key_count: 400000, prefix_count: 10000, value_bytes: {128: 60, 512: 30, 2048: 9.9, 65536: 0.1}, zipf_exponent: 0.6}

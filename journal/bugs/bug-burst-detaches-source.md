@@ -26,7 +26,7 @@ I logged the orchestrator's view in the 3 s before two such detaches. The source
 
 ## Result and cost
 
-The tester's script held in 7 of 10 runs, against none of 2. The other three were detached at lags of 3.2, 5.1 and 8.8 s, and were not traced. Other work was writing to the same disk. In the four traced runs, the lag stayed under 1.5 s.
+The tester's script held in 7 of 10 runs, against none of 2. The other three were detached at lags of 3.2, 5.1 and 8.8 s, for a cause that was [found later](bug-timeouts-lengthen-sync-lag.md). Other work was writing to the same disk. In the four traced runs, the lag stayed under 1.5 s.
 
 - A source whose disks hang during an overload is detached after 3 s, not 1.3 s.
 - A source that has clients and has lost its CPU is no longer detached while it still applies changes. Writes then wait as in an overload.
