@@ -10,6 +10,8 @@
 
 **Wrong guess.** The report alone passed the script. In the simulation, the reattach then entered and left sync mode for as long as the stall lasted, and a lease was lost in one of those rounds.
 
-**Cost.** A standby whose leader renews nothing for about 1 s is detached, although it replays. It needs a seed if its own leases expire meanwhile. The script's longest gap between two answered renewals was 4.6 s with the report alone, instead of 11 to 12 s.
+**A bug of that fix,** which another model tester found: when one gateway's cut from the standby ended, its whole wait counted as lag, and 6 of 16 cuts caused a detach. A wait now counts only from 2 s after that gateway last had no contact.
 
-**Tests.** `TestStandbyThatRenewsNothingIsDetached` and `TestShortOrAbandonedWaitOfARenewalCausesNoDetach` in `test/etcdmirror`.
+**Cost.** A standby whose leader renews nothing for about 1 s is detached, although it replays. It needs a seed if its own leases expire meanwhile. The script's longest gap between two answered renewals is 3.4 s instead of 11 to 12 s.
+
+**Tests.** `TestStandbyThatRenewsNothingIsDetached`, `TestEndOfOneGatewaysCutCausesNoDetach` and `TestShortOrAbandonedWaitOfARenewalCausesNoDetach` in `test/etcdmirror`.

@@ -6,6 +6,8 @@
 
 **Fix.** The cursor is not mirrored, and only a standby has one in its epoch's own link. A cluster with such a cursor, whose epoch names the reader's side for it as the primary, now counts as foreign for every role.
 
+**The bridges.** A tester then showed that a swapped bridge took the primary for a standby, and renewed its dead leases for ever. A bridge now renews only beside a standby's cursor, which a primary has only until its seed's snapshot is published. `TestBridgeWithSwappedClustersKeepsNoDeadLease` covers that.
+
 **Limit.** From its restore until its first replay, a standby has the same keys as its primary had at the snapshot. A swapped gateway then has only the real primary's later epoch as evidence, so it must reach that cluster. This was read, not run.
 
 **Cost.** None.

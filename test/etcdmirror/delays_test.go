@@ -11,6 +11,7 @@ import (
 
 	"github.com/zorvanne/cutover/internal/cluster/etcd"
 	"github.com/zorvanne/cutover/internal/cluster/etcd/protocol"
+	"github.com/zorvanne/cutover/internal/orchestrator/core"
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
@@ -171,6 +172,38 @@ func TestCompactionAfterAHandoverEndsNoWatch(t *testing.T) {
 		r.runSteps(promoteStep)
 		if r.sleep(time.Second); !isCompacted {
 			r.reportFailure("the compaction has failed")
+		}
+	})
+}
+
+func TestEndOfOneGatewaysCutCausesNoDetach(t *testing.T) {
+	runInSyncMode(t, func(r scriptedRun) {
+		gateway, p := r.gateways[1].Gateway, r.processes[1]
+		leaseID := r.grantLease(gateway, longTTL)
+		p.cutUntil[protocol.Source] = r.now + 4500*time.Millisecond
+		// The connection of the renewals recovers after that of the reads.
+		gateway.Clusters[protocol.Source] = stalledLeader{connection{p, protocol.Source}, 0,
+			r.now + 7500*time.Millisecond}
+		if ttls, err := gateway.Renew(r.ctx, []int64{leaseID}); err != nil || ttls[0] != longTTL {
+			r.reportFailure("the renewal returned %v and %v, expected %d", ttls, err, longTTL)
+		}
+		r.requireRecovery(time.Second, "")
+	})
+}
+
+func TestBridgeWithSwappedClustersKeepsNoDeadLease(t *testing.T) {
+	runScript(t, func(r scriptedRun) {
+		bridge := &etcd.Bridge{Site: r.getOtherSite(migrationID, true), ReportError: func(protocol.Side, error) {}}
+		for _, step := range []core.Step{seedStep, promoteStep} {
+			r.runSteps(step)
+			ctx, cancel := context.WithCancel(r.ctx)
+			for _, side := range sides {
+				r.startTask(func() { bridge.MaintainLeases(ctx, side) })
+			}
+			r.putKey("lock", "holder", r.grantLease(r.gateways[0].Gateway, minTTL))
+			r.sleep(3 * minTTL * time.Second)
+			r.requireValue("lock", "")
+			cancel()
 		}
 	})
 }

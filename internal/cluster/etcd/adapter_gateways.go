@@ -94,12 +94,9 @@ func (m *Monitor) DescribeWithGateways(side protocol.Side, gateways []GatewaySta
 	status := m.view.describeCluster(side, now)
 	if sender, epoch := m.view.findSender(); epoch.IsSync() {
 		status.Lag = min(status.Lag, max(m.view.getProvenLag(now), getLongestWait(gateways, sender.GetOther())))
-		for _, gateway := range gateways {
+		if side == sender {
 			// Clients would lose their leases, although the mirror has no lag.
-			if side == sender && gateway.Epoch.Primary == side && gateway.Waits != nil &&
-				gateway.reachesCluster(side.GetOther()) {
-				status.Lag = max(status.Lag, gateway.Waits.Renewal)
-			}
+			status.Lag = max(status.Lag, m.measureRenewalWait(gateways, side.GetOther(), now))
 		}
 	}
 	if len(gateways) == 0 {
@@ -119,6 +116,25 @@ func (m *Monitor) DescribeWithGateways(side protocol.Side, gateways []GatewaySta
 	status.RelayIdleTime = status.PeerContactAge
 	status.Adapter.TransientStall = getTransientStall(gateways)
 	return status
+}
+
+// reconnectionDelay is how long after a gateway's probes its connection for renewals may recover from a cut. TCP's
+// backoff makes it that long, until unreachableTimeout replaces the connection.
+const reconnectionDelay = 2 * time.Second
+
+// measureRenewalWait returns the longest ConfirmationWaits.Renewal, without the time that a gateway's own cut from
+// standby explains. It needs m.mutex.
+func (m *Monitor) measureRenewalWait(gateways []GatewayStatus, standby protocol.Side, now time.Duration,
+) (longest time.Duration) {
+	for _, gateway := range gateways {
+		if !gateway.reachesCluster(standby) {
+			m.reconnectionTimes[gateway.Name] = now + reconnectionDelay
+		}
+		if gateway.Waits != nil && gateway.Epoch.Primary != standby {
+			longest = max(longest, min(gateway.Waits.Renewal, now-m.reconnectionTimes[gateway.Name]))
+		}
+	}
+	return longest
 }
 
 func (s GatewayStatus) reachesCluster(side protocol.Side) bool {

@@ -248,6 +248,9 @@ func (b *Bridge) MaintainLeases(ctx context.Context, standby protocol.Side) {
 			if state.IsPrimary() {
 				return b.advanceCleanup(ctx, state)
 			}
+			if !state.HasStandbyCursor() {
+				return nil // It is the primary, and this bridge's plan has the clusters swapped.
+			}
 			if hasBacklog, err := b.renewDueLeases(ctx, standby, &schedule); !hasBacklog {
 				return err
 			}

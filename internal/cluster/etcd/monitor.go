@@ -26,12 +26,15 @@ type Monitor struct {
 
 	mutex sync.Mutex
 	view  siteView
+	// reconnectionTimes holds, by name, when each gateway that has lost the standby should have all connections again.
+	reconnectionTimes map[string]time.Duration
 }
 
 // NewMonitor takes the clusters' names by protocol.Side.
 func NewMonitor(site Site, names [2]kv.ClusterName) *Monitor {
 	now := site.Clock.GetTime()
-	return &Monitor{Site: site, view: siteView{names: names, readTimes: [2]time.Duration{now, now}}}
+	return &Monitor{Site: site, view: siteView{names: names, readTimes: [2]time.Duration{now, now}},
+		reconnectionTimes: map[string]time.Duration{}}
 }
 
 // Poll reads the state of side until ctx ends.

@@ -44,6 +44,10 @@ func newScheduledLease(lease Lease, now time.Duration) scheduledLease {
 	return scheduledLease{id: lease.ID, ttl: ttl, dueTime: now, deadline: now + ttl}
 }
 
+// HasStandbyCursor reports whether s has the cursor of a standby, whichever side the reader takes it for. A primary has
+// one only until the snapshot of its seed is published.
+func (s State) HasStandbyCursor() bool { return s.Cursor.Link == s.Epoch.Link || s.isCursorMisplaced() }
+
 // Observe takes the cluster's next state, whose read began at readTime, or the zero State after an error. isSpare means
 // that this bridge sends no replays. Only rank 1 then delegates, so the bridge that does send them always renews.
 func (s *RenewalSchedule) Observe(state State, readTime time.Duration, rank int, isSpare bool) {
