@@ -26,7 +26,7 @@ One line for each row of the README's first table, in its order. "Proof" is an a
 | A lease with a 23-bit owner | Proof | [etcd stores the same](bugs/bug-colliding-lease-owners.md) for an owner's earlier lease and for a stranger's. Narrower fixes, such as a key that names the owner, were not attempted. |
 | A client names another's group | Proof for any default | [No input](bugs/bug-client-names-any-group.md) relates a client to a group. A limit in the certificate, or a quota, is a new feature, and was not attempted. |
 | A plaintext client takes a reserved connection | Proof | [It can send a bridge's bytes](bugs/bug-client-takes-reserved-connections.md). |
-| The revert of a misplaced transaction | Partly fixed; attempt | [Keeping it](bugs/bug-revert-reorders-lock-queue.md#a-transaction-that-puts-and-deletes) beside a stray creation is another wrong answer, and either repair creates a key again. |
+| The revert of a misplaced transaction | Partly fixed; attempt | [Keeping it](bugs/bug-revert-reorders-lock-queue.md#a-transaction-that-puts-and-deletes) after a direct write let two compare-and-swaps from one value succeed, and was undone. |
 
 The cancelled Lock call of the second table has [a proof](lock-service.md), and plain etcd does the same.
 

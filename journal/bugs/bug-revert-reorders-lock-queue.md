@@ -11,20 +11,19 @@ The takeover keeps it, and puts back only the keys that a stray write had put. T
 
 ## A transaction that puts and deletes
 
-Its puts show its revision, so it can count as preceding the stray writes only if all of those get later ones. The takeover now keeps it, and puts each key again that a stray write has updated. A stray delete needs nothing,
-so a revocation on the standby no longer causes a revert.
-
-That fails if a stray write has *created* a key, or has deleted one that the transaction puts: etcd cannot change a create revision. Only then, or if a stray put has a lease, which may lack an anchor, is the transaction still reverted, and its deleted keys get new create revisions.
+It is now kept if only the ends of leases have preceded it, and it puts none of their keys. Those have no conditions and leave no revision, so it can count as preceding them.
+After a direct client's write it is still reverted, and its deleted keys get new create revisions.
 
 | Option for that case | Against it |
 |---|---|
-| Keep it all the same | Run as the mutation "stray creation before a replay": the simulation finds a key whose create revision precedes a transaction that may have required its absence. That is the earlier bug. |
+| Keep it, and repeat the stray puts after it | Built, and undone. A model tester let a direct compare-and-swap and the transaction start from one value, and then read the effects of both, in 3 of 3 runs. The stray write's own condition is stored nowhere, and may fail in that order. A key that it has created also shows its earlier create revision. |
 | Delete the created key, and put it again | Its writer remembers the first create revision. If both put a key into one queue, each then finds no older one, and both hold the lock. Not built. |
 | Keep only the deletes | Half a transaction. |
 | Put the waiters again, behind the holder | Each waiter remembers its create revision, finds no older key, and takes the lock. |
 | Revert the rest, and end the deleted key's lease | Legal only after the lease's TTL, for which every client would wait. It does nothing for a key without a lease. |
 
-The source holds the stray key's creation, then the transaction's delete. To undo the delete or to move the creation, some key must be created again, and either may be in a lock's queue.
+So the transaction cannot come first, and it cannot come second either, because its own conditions are unknown. That leaves the revert, and etcd cannot put a key at an earlier create revision.
+The same doubt applies to a replay that only deletes, if the direct write required one of those keys. Only that direct client can tell.
 
 ## A replay that the source has compacted
 
@@ -35,5 +34,5 @@ We had thought that a refusal would only add an outage. It also keeps the target
 
 **Cost.** With a lost target, a misplaced replay and a compaction of the first stray revision, writes wait for the operator, even if the replay was harmless.
 
-**Tests.** In `test/etcdmirror`, with five mutations: `TestTakeoverOrdersAMisplacedDeleteBeforeTheStrayWrites`, `TestTakeoverOrdersAMixedTransactionBeforeTheStrayWrites` and `TestTakeoverAfterACompactedMisplacedReplayAwaitsTheOperator`.
-The simulation's check now accepts a kept replay only if no key shows a stray revision, and a compacted one only after the operator's command. `TestKnownIssueRevertOfAMixedTransactionReordersALockQueue` is an expected failure, with a stray creation.
+**Tests.** In `test/etcdmirror`, with five mutations: `TestTakeoverOrdersAMisplacedDeleteBeforeTheStrayWrites`, `TestTakeoverOrdersAMixedTransactionBeforeTheEndOfALease` and `TestTakeoverAfterACompactedMisplacedReplayAwaitsTheOperator`.
+The simulation's check now accepts a kept replay only after the ends of leases, and a compacted one only after the operator's command. `TestKnownIssueRevertOfAMixedTransactionReordersALockQueue` is an expected failure.

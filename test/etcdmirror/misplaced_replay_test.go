@@ -14,17 +14,12 @@ import (
 // misplaceReplay promotes the target with a lock's holder and waiter, and the key "overwritten". The source then
 // applies a direct put of that key, followed by the replay of operations.
 func (r scriptedRun) misplaceReplay(operations ...*pb.RequestOp) {
-	r.misplaceReplayBy(newPut("overwritten", "direct", 0), operations...)
-}
-
-// misplaceReplayBy is misplaceReplay for any stray write.
-func (r scriptedRun) misplaceReplayBy(stray *pb.RequestOp, operations ...*pb.RequestOp) {
 	r.runSteps(seedStep, promoteStep)
 	for _, key := range []string{"holder", "waiter", "overwritten"} {
 		r.putKey(key, key, 0)
 	}
 	replay := r.buildUnsentReplayOf(operations...)
-	_, _ = r.executeTxn(protocol.Source, newTxn(stray))
+	_, _ = r.executeTxn(protocol.Source, newTxn(newPut("overwritten", "direct", 0)))
 	_, _ = r.executeTxn(protocol.Source, replay)
 	if r.clusters[protocol.Source].findMisplacedReplay(protocol.Source) == 0 {
 		r.reportFailure("the source has no misplaced replay")
@@ -53,45 +48,44 @@ func TestTakeoverOrdersAMisplacedDeleteBeforeTheStrayWrites(t *testing.T) {
 	})
 }
 
-func TestTakeoverOrdersAMixedTransactionBeforeTheStrayWrites(t *testing.T) {
-	for name, test := range map[string]struct {
-		stray                 *pb.RequestOp
-		putKey                string
-		overwritten, putValue string
-	}{
-		"put of its key":        {newPut("overwritten", "direct", 0), "overwritten", "direct", "direct"},
-		"put of another key":    {newPut("overwritten", "direct", 0), "result", "direct", "unacknowledged"},
-		"delete of another key": {newDelete("overwritten", ""), "result", "", "unacknowledged"},
+// The transaction is kept, unless it puts a key of the ended lease.
+func TestTakeoverOrdersAMixedTransactionBeforeTheEndOfALease(t *testing.T) {
+	for putKey, expected := range map[string]struct{ holder, putValue string }{
+		"result": {"", "unacknowledged"}, "leased": {"holder", ""},
 	} {
-		t.Run(name, func(t *testing.T) {
-			runScript(t, func(r scriptedRun) {
-				r.misplaceReplayBy(test.stray, newDelete("holder", ""), newPut(test.putKey, "unacknowledged", 0))
-				r.forceRollback()
-				r.requireValue("holder", "")
-				r.requireValue("overwritten", test.overwritten)
-				r.requireValue(test.putKey, test.putValue)
-			})
+		runScript(t, func(r scriptedRun) {
+			r.runSteps(seedStep, promoteStep)
+			leaseID := r.grantLease(r.gateways[0].Gateway, longTTL)
+			r.putKey("holder", "holder", 0)
+			r.putKey("waiter", "waiter", 0)
+			r.putKey("leased", "value", leaseID)
+			replay := r.buildUnsentReplayOf(newDelete("holder", ""), newPut(putKey, "unacknowledged", 0))
+			_ = r.clusters[protocol.Source].revokeLease(leaseID)
+			_, _ = r.executeTxn(protocol.Source, replay)
+			r.forceRollback()
+			r.requireValue("holder", expected.holder)
+			r.requireValue("leased", "")
+			r.requireValue(putKey, expected.putValue)
 		})
 	}
 }
 
-func TestTakeoverRevertsAMixedTransactionThatPutsADeletedKey(t *testing.T) {
+// The direct put may have had a condition that the transaction would have failed.
+func TestTakeoverRevertsAMixedTransactionAfterADirectWrite(t *testing.T) {
 	runScript(t, func(r scriptedRun) {
-		r.misplaceReplayBy(newDelete("overwritten", ""), newDelete("holder", ""),
-			newPut("overwritten", "unacknowledged", 0))
+		r.misplaceReplay(newDelete("holder", ""), newPut("result", "unacknowledged", 0))
 		r.forceRollback()
 		r.requireValue("holder", "holder")
-		r.requireValue("overwritten", "")
+		r.requireValue("result", "")
 	})
 }
 
 func TestKnownIssueRevertOfAMixedTransactionReordersALockQueue(t *testing.T) {
 	var isReordered bool
 	runScript(t, func(r scriptedRun) {
-		r.misplaceReplayBy(newPut("created", "direct", 0), newDelete("holder", ""),
-			newPut("result", "unacknowledged", 0))
+		r.misplaceReplay(newDelete("holder", ""), newPut("overwritten", "unacknowledged", 0))
 		r.forceRollback()
-		r.requireValue("created", "direct")
+		r.requireValue("overwritten", "direct")
 		isReordered = r.isQueueReordered()
 	})
 	testsupport.ExpectFailure(t, "bug-revert-reorders-lock-queue", isReordered, "the holder follows the waiter")

@@ -94,16 +94,14 @@ func (s *simulation) checkTakeover(side protocol.Side) {
 	if cluster.compaction < revision {
 		s.reportViolation("wrong event: the %s has the misplaced revision %d in its history", side, revision)
 	}
-	pairs := listClientPairs(cluster.history[cluster.getRevision()].pairs)
-	// A replay that deletes may stay, if every key is as after that replay, followed by the stray revisions.
+	// A replay that deletes may stay, if only the ends of other keys' leases have preceded it.
 	firstStray := (&model{history: cluster.history[:revision+1]}).getState(side).Cursor.Revision
-	isStray := func(other int64) bool { return other >= firstStray && other < revision }
 	mayStay := slices.ContainsFunc(cluster.history[revision].events, func(event *mvccpb.Event) bool {
 		return event.Type == mvccpb.DELETE
-	}) && !slices.ContainsFunc(pairs, func(pair *mvccpb.KeyValue) bool {
-		return isStray(pair.CreateRevision) || isStray(pair.ModRevision)
+	}) && !slices.ContainsFunc(cluster.history[firstStray:revision], func(stray modelRevision) bool {
+		return len((protocol.Revision{Events: stray.events}).ListStrayEvents()) > 0
 	})
-	for _, pair := range pairs {
+	for _, pair := range listClientPairs(cluster.history[cluster.getRevision()].pairs) {
 		isOverwritten := slices.ContainsFunc(cluster.history[firstStray:revision], func(stray modelRevision) bool {
 			return slices.ContainsFunc(stray.events, func(event *mvccpb.Event) bool {
 				return bytes.Equal(event.Kv.Key, pair.Key)

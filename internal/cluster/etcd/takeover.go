@@ -105,8 +105,8 @@ func (s Site) scanStrayEffects(ctx context.Context, effects *protocol.StrayEffec
 	return longestTTL, after, nil
 }
 
-// revertMisplacedReplay undoes a write that no client has been told of, or repeats the stray writes after it, and
-// compacts the revisions that show it.
+// revertMisplacedReplay undoes a write that no client has been told of, unless it can stay, and compacts the
+// revisions that show it.
 func (s Site) revertMisplacedReplay(ctx context.Context, epoch protocol.Epoch, effects *protocol.StrayEffects) error {
 	source := s.Clusters[protocol.Source]
 	if effects.MisplacedRevision == 0 {

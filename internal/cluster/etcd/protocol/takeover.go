@@ -91,14 +91,11 @@ type StrayEffects struct {
 	misplacedKeys map[string]int64
 	// firstRevertedRevision is the first mod_revision of a key that a revert gives back.
 	firstRevertedRevision int64
-	// strayKeys has the last version, without its value, of each key that the strayCount revisions before the
-	// misplaced replay have changed.
-	strayKeys  map[string]strayKey
-	strayCount int64
+	// leaseEndCount counts the revisions before the misplaced replay that hold no client's write, and endedKeys has the
+	// keys that they have deleted.
+	leaseEndCount int64
+	endedKeys     map[string]bool
 }
-
-// strayKey is zero for a deleted key.
-type strayKey struct{ createRevision, modRevision, lease int64 }
 
 // Add takes the standby's next revision. It returns the read of the anchors that a suspect one has deleted, which
 // ParseTTLs decodes, or nil.
@@ -119,8 +116,8 @@ func (e *StrayEffects) Add(revision Revision) (*pb.TxnRequest, error) {
 	if events := revision.GetClientEvents(); cursor.Revision > 0 && cursor.Revision != revision.Number &&
 		len(events) > 0 {
 		e.planRepair(events, cursor.Revision, revision.Number)
-	} else if e.MisplacedRevision == 0 {
-		e.addStrayEvents(events)
+	} else if e.MisplacedRevision == 0 && len(revision.ListStrayEvents()) == 0 {
+		e.addLeaseEnd(events)
 	}
 	if cursor == (Cursor{}) && len(anchorReads) > 0 && revision.Number <= e.LastSuspectRevision {
 		return &pb.TxnRequest{Success: anchorReads}, nil
@@ -128,69 +125,36 @@ func (e *StrayEffects) Add(revision Revision) (*pb.TxnRequest, error) {
 	return nil, nil
 }
 
-func (e *StrayEffects) addStrayEvents(events []*mvccpb.Event) {
-	if e.strayCount++; e.strayKeys == nil {
-		e.strayKeys = map[string]strayKey{}
+func (e *StrayEffects) addLeaseEnd(events []*mvccpb.Event) {
+	if e.leaseEndCount++; e.endedKeys == nil {
+		e.endedKeys = map[string]bool{}
 	}
 	for _, event := range events {
-		var key strayKey
-		if event.Type == mvccpb.PUT {
-			key = strayKey{event.Kv.CreateRevision, event.Kv.ModRevision, event.Kv.Lease}
-		}
-		e.strayKeys[string(event.Kv.Key)] = key
+		e.endedKeys[string(event.Kv.Key)] = true
 	}
 }
 
 // planRepair takes the events of the replay that was meant for firstStray, and has been applied at revision.
 //
 // The revert of a delete gives the key a new create_revision, and so a later position in a lock's queue. So a replay
-// that deletes is kept if it can count as preceding the stray revisions, where its conditions held. Their puts must
-// then follow it: those of the keys that it deletes, and all if its own puts show its revision.
+// that deletes is kept if it can count as preceding the stray revisions, where its conditions held. One that only
+// deletes leaves no revision behind, and just the stray puts of its keys must return. One that also puts can precede
+// only the ends of leases, which have no conditions and leave no revision either.
 func (e *StrayEffects) planRepair(events []*mvccpb.Event, firstStray, revision int64) {
 	e.MisplacedRevision, e.misplacedKeys, e.firstRevertedRevision = revision, map[string]int64{}, firstStray
-	var putKeys []string
+	hasDelete, canPrecede := false, e.leaseEndCount == revision-firstStray
 	for _, event := range events {
-		if event.Type == mvccpb.PUT {
-			putKeys = append(putKeys, string(event.Kv.Key))
+		key := string(event.Kv.Key)
+		if event.Type == mvccpb.DELETE {
+			e.misplacedKeys[key], hasDelete = 0, true
+		} else {
+			e.misplacedKeys[key], e.firstRevertedRevision = revision, 0
+			canPrecede = canPrecede && !e.endedKeys[key]
 		}
 	}
-	isKept := len(putKeys) == 0
-	if !isKept && len(putKeys) < len(events) && e.canPrecedeStrays(putKeys, firstStray) {
-		isKept = true
-		for key, stray := range e.strayKeys {
-			if stray.modRevision != 0 {
-				e.misplacedKeys[key] = stray.modRevision
-			}
-		}
+	if hasDelete && canPrecede {
+		clear(e.misplacedKeys)
 	}
-	if !isKept {
-		e.firstRevertedRevision = 0
-	}
-	for _, event := range events {
-		switch key := string(event.Kv.Key); {
-		case event.Type == mvccpb.DELETE:
-			e.misplacedKeys[key] = 0
-		case !isKept || e.strayKeys[key].modRevision != 0:
-			e.misplacedKeys[key] = revision
-		default:
-			delete(e.misplacedKeys, key) // The replay may have deleted it first.
-		}
-	}
-}
-
-// canPrecedeStrays reports whether no create_revision would show that the misplaced replay, which puts putKeys, has
-// followed the revisions from firstStray on.
-func (e *StrayEffects) canPrecedeStrays(putKeys []string, firstStray int64) bool {
-	for _, stray := range e.strayKeys {
-		// A lease may be a direct client's, which has no anchor, so a revert would delete its key.
-		if stray.createRevision >= firstStray || stray.lease != 0 {
-			return false
-		}
-	}
-	return e.strayCount == e.MisplacedRevision-firstStray && !slices.ContainsFunc(putKeys, func(key string) bool {
-		stray, found := e.strayKeys[key]
-		return found && stray.modRevision == 0
-	})
 }
 
 func newPastRange(key string, revision int64) *pb.RequestOp {
