@@ -181,6 +181,9 @@ func (c *Connections) SaveSnapshot(ctx context.Context, path string, options Sna
 			return SavedSnapshot{}, err
 		}
 	}
+	if path == "" {
+		return SavedSnapshot{}, errors.New("the name of the snapshot's file is empty")
+	}
 	if _, err := os.Lstat(path); err == nil {
 		return SavedSnapshot{}, fmt.Errorf("%s: %w; nothing changed; next: restore that file if it is the open "+
 			"seed's, or name another", path, os.ErrExist)

@@ -11,6 +11,14 @@ import (
 	"github.com/zorvanne/cutover/test/testsupport"
 )
 
+func TestSnapshotRefusesAnEmptyFileNameBeforeItStartsASeed(t *testing.T) {
+	connections := &Connections{planned: [2]plan.Cluster{{Name: "old"}, {Name: "new"}}}
+	_, err := connections.SaveSnapshot(t.Context(), "", SnapshotOptions{AcceptsOlderStandby: true})
+	if err == nil || !strings.Contains(err.Error(), "is empty") {
+		t.Errorf("error = %v, expected a refusal of the name", err)
+	}
+}
+
 func TestSnapshotKeepsAnExistingFileAndSaysWhatToDo(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "seed.db")
 	testsupport.RequireNoError(t, os.WriteFile(path, []byte("earlier"), 0o600))
