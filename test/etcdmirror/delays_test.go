@@ -50,7 +50,7 @@ func (c manyAnchors) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRe
 	response, err := c.connection.Txn(ctx, request)
 	if err == nil && proto.Equal(request, protocol.NewLeasesRequest()) {
 		anchors := response.Responses[0].GetResponseRange()
-		anchors.Kvs = append(anchors.Kvs, slices.Repeat(anchors.Kvs[:1], 80_000)...)
+		anchors.Kvs = append(anchors.Kvs, slices.Repeat(anchors.Kvs[:min(1, len(anchors.Kvs))], 80_000)...)
 	}
 	return response, err
 }
