@@ -99,7 +99,7 @@ func (k *call) recordAttempt(ctx context.Context, endedAt time.Time, latency tim
 	case err == nil:
 		w.timeoutLimit.RecordReply(latency, k.request.Timeout)
 	case errors.Is(ctx.Err(), context.DeadlineExceeded):
-		w.timeoutLimit.RecordTimeout(endedAt, w.activeCount)
+		w.timeoutLimit.RecordTimeout(endedAt, latency, w.activeCount)
 	}
 }
 

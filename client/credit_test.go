@@ -131,6 +131,8 @@ func (h *heldPuts) expirePuts(ctx context.Context, t *testing.T) {
 	t.Helper()
 	expiring, expire := context.WithCancel(ctx)
 	early := h.startPuts(expiringContext{expiring}, t, "early", testCredit, testCredit)
+	// A shorter wait would lower no limit.
+	time.Sleep(time.Second)
 	expire()
 	if err := early.Wait(); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("a held put returned %v, expected a timeout", err)

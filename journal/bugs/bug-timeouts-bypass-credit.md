@@ -14,7 +14,7 @@
 
 1. A cancelled request counts against its session's credit until the node has ended it. One call of each kind may always be in progress.
 2. The last credit applies while there is no session.
-3. Each timeout of a request that was sent lowers the client's own limit by 4, down to 2. A reply raises it by 1, or by a quarter if it took over a quarter of its timeout. The limit ends 10 s after the last timeout. The clients inside a gateway have none, because one application's short timeouts would limit the others.
+3. Each timeout of a request that was sent at least 1 s before lowers the client's own limit by 4, down to 2. A reply raises it by 1, or by a quarter if it took over 250 ms and a quarter of its timeout. The limit ends 10 s after the last timeout. The clients inside a gateway have none, because one application's short timeouts would limit the others.
 
 | Rejected | Why |
 |---|---|
@@ -23,6 +23,8 @@
 | Counting the cancelled requests of all sessions | After a failover, those on the failed node would hold the new session's credit. |
 
 **Wrong guess:** that the first two would do. With them the writes still timed out after the burst, in both of two runs on a busy machine.
+
+**The first version counted every timeout,** and a model tester showed that it could throttle a client for good. With batches of 100 reads, a timeout of 200 ms and a round trip of 50 ms, 93% failed after one short fault. The later calls of a batch waited for the limit, were sent with less than a round trip left, and lowered it again. One read a second with a timeout of 20 ms did the same. So a client whose timeouts are under 1 s has only the first two rules. The measured overloads precede that change.
 
 **Cost.** After an outage in which calls timed out, a client starts again from 2 requests of each kind, and doubles that with each round trip. A client that loses more than 1 call in 17 to timeouts, and whose replies are slow, is throttled.
 

@@ -131,7 +131,7 @@ func (c *client) endRequest(r *request, isCompleted bool) {
 	}
 	r.isDone = true
 	if r.attempt != nil {
-		c.timeoutLimit.RecordTimeout(c.GetTime(), c.activeCount)
+		c.timeoutLimit.RecordTimeout(c.GetTime(), c.GetTime().Sub(r.attempt.sentAt), c.activeCount)
 		c.cancelAttempt(r.attempt)
 	}
 	c.recordOutcome(r, isCompleted)

@@ -7,8 +7,11 @@ import "time"
 const (
 	// minTimeoutLimit keeps one blocked call from holding up the others.
 	minTimeoutLimit = 2
+	// minBacklogLatency is the shortest wait that shows a backlog. A shorter timeout may be under one round trip, also
+	// because the call has waited for this limit.
+	minBacklogLatency = time.Second
 	// A timeout lowers the limit by timeoutPenalty. A reply raises it by 1, or by slowReplyGain if it took over
-	// 1/promptDivisor of its timeout. So the limit keeps growing while under 1 call in 17 times out.
+	// 1/promptDivisor of both its timeout and minBacklogLatency. So the limit grows while under 1 call in 17 times out.
 	timeoutPenalty = 4
 	slowReplyGain  = 0.25
 	promptDivisor  = 4
@@ -23,15 +26,19 @@ type TimeoutLimit struct {
 	endsAt time.Time
 }
 
-// RecordTimeout records that a request which was sent has timed out. activeCount calls are in progress, including it.
-func (l *TimeoutLimit) RecordTimeout(now time.Time, activeCount int) {
+// RecordTimeout records that a request has timed out, latency after it was sent. activeCount calls are in progress,
+// including it.
+func (l *TimeoutLimit) RecordTimeout(now time.Time, latency time.Duration, activeCount int) {
+	if latency < minBacklogLatency {
+		return
+	}
 	l.limit = max(float64(l.LimitCredit(now, activeCount)-timeoutPenalty), minTimeoutLimit)
 	l.endsAt = now.Add(timeoutLimitDuration)
 }
 
 // RecordReply records a reply after latency, to a request that was sent with timeout, which is 0 for none.
 func (l *TimeoutLimit) RecordReply(latency, timeout time.Duration) {
-	if timeout == 0 || latency <= timeout/promptDivisor {
+	if timeout == 0 || latency <= max(timeout, minBacklogLatency)/promptDivisor {
 		l.limit++
 	} else {
 		l.limit += slowReplyGain

@@ -18,10 +18,12 @@ func TestTimeoutLimitFollowsTimeoutsAndReplies(t *testing.T) {
 		}
 	}
 	expectCredit("without a timeout", credit)
-	limit.RecordTimeout(now, 20)
+	limit.RecordTimeout(now, timeout/5, 1)
+	expectCredit("after a short timeout", credit)
+	limit.RecordTimeout(now, timeout, 20)
 	expectCredit("after one of 20 calls has timed out", 16)
 	for range 4 {
-		limit.RecordTimeout(now, 19)
+		limit.RecordTimeout(now, timeout, 19)
 	}
 	expectCredit("after five timeouts", 2)
 	for range 4 {
@@ -31,6 +33,9 @@ func TestTimeoutLimitFollowsTimeoutsAndReplies(t *testing.T) {
 	limit.RecordReply(timeout/10, timeout)
 	limit.RecordReply(time.Minute, 0)
 	expectCredit("after a prompt reply and one without a deadline", 5)
+	limit.RecordReply(timeout/20, timeout/10)
+	limit.RecordTimeout(now.Add(time.Second), timeout/20, 6)
+	expectCredit("after a reply and a timeout of calls that were sent late", 6)
 	now = now.Add(10 * time.Second)
 	expectCredit("10s after the last timeout", credit)
 }
@@ -40,7 +45,7 @@ func TestRareTimeoutsDoNotLimitAClientWhoseRepliesAreSlow(t *testing.T) {
 	var limit route.TimeoutLimit
 	now := time.Unix(1000, 0)
 	for range 1000 {
-		limit.RecordTimeout(now, limit.LimitCredit(now, activeCount))
+		limit.RecordTimeout(now, timeout, limit.LimitCredit(now, activeCount))
 		for range 20 {
 			limit.RecordReply(timeout*9/10, timeout)
 		}
