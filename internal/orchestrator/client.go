@@ -139,6 +139,9 @@ func (c *Client) DescribeReplicas(ctx context.Context) (view core.OrchestratorVi
 	}
 	group.Wait()
 	for _, replica := range replicas {
+		if replica.Name == "" {
+			view.LostReplicaCount++
+		}
 		if replica.IsDiskFull {
 			view.FullDiskReplicas = append(view.FullDiskReplicas, replica.Name)
 		}

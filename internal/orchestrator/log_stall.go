@@ -74,7 +74,10 @@ func isDiskFull(space diskSpace) bool {
 
 // describeOwnLog returns the view of this replica, which does not know the others' disks.
 func (s *server) describeOwnLog() core.OrchestratorView {
-	view := core.OrchestratorView{LogStall: s.findLogStall()}
+	peers, _ := s.node.GetPeers()
+	view := core.OrchestratorView{
+		LogStall: s.findLogStall(), LostReplicaCount: len(peers) - 1 - len(s.node.ListConnectedPeers()),
+	}
 	if isDiskFull(s.space) {
 		view.FullDiskReplicas = []string{s.config.Name}
 		view.LacksLogSpace = s.node.GetState().IsLeader && !s.space.HasLogReserve()

@@ -16,3 +16,5 @@
 **Cost.** As on etcd, a call that is repeated on another server fails if the first one's cancellation arrives while it waits.
 
 **Tests.** `TestWaiterWhoseKeyIsDeletedFails`, `TestLockWithAnUnknownOutcomeLeavesTheQueue` and `TestRepeatedLockOutlastsTheCancellationOfTheFirstCall`. `TestCancelledLockDoesNotReleaseWhatItsRepetitionHolds` now repeats the call on a second server, because the first would wait for the removal that the test holds back.
+
+**What remains.** With ten concurrent callers on a gateway, a model tester saw 23 to 29 of 1,500 cancelled calls keep their key: 45 before the third fix, 0 on a node, and 465 on plain etcd 3.6.

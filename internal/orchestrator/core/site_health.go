@@ -43,6 +43,9 @@ func (f *observedStatus) assessHealth(status *SiteStatus) SiteHealth {
 	if reason := cmp.Or(f.describeLostServers(), describeLostRollback(status), status.StepWarning); reason != "" {
 		return SiteHealth{HealthWarning, reason}
 	}
+	if count := f.orchestrator.LostReplicaCount; count > 0 && status.IsMigrating {
+		return SiteHealth{HealthWarning, fmt.Sprintf("no answer from %d of the orchestrator's replicas", count)}
+	}
 	return SiteHealth{Level: HealthOK}
 }
 

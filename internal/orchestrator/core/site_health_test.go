@@ -136,3 +136,11 @@ func TestPutsThatFullDisksRefuseAreAnOutage(t *testing.T) {
 		requireHealth(t, s.describeSite(), expected, "")
 	}
 }
+
+func TestLostReplicaIsAWarningDuringAMigration(t *testing.T) {
+	s := newSimulation(t, 1)
+	s.runSteps("seed")
+	view := s.getOrchestratorView()
+	view.LostReplicaCount = 1
+	requireHealth(t, DescribeSite(s.Site, s.plan.Settings, s.views, view), HealthWarning, "replicas")
+}

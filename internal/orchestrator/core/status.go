@@ -122,6 +122,8 @@ type OrchestratorView struct {
 	HasLeader bool
 	// LogStall is nil unless the log takes no entries, which a leader with a quorum does not rule out.
 	LogStall *LogStall
+	// LostReplicaCount counts the replicas that do not answer.
+	LostReplicaCount int
 	// FullDiskReplicas names the replicas that are known to have no space for their log.
 	FullDiskReplicas []string
 	// LacksLogSpace is true if the replicas that a log entry needs have used up their reserves too.

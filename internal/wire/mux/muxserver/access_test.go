@@ -2,11 +2,13 @@ package muxserver
 
 import (
 	"log/slog"
+	"reflect"
 	"strings"
 	"testing"
 
 	"github.com/zorvanne/cutover/internal/base/codec"
 	"github.com/zorvanne/cutover/internal/network/security"
+	"github.com/zorvanne/cutover/internal/replication"
 	"github.com/zorvanne/cutover/internal/wire/mux"
 	"github.com/zorvanne/cutover/kv"
 )
@@ -75,5 +77,36 @@ func TestGatewayServesNoSessionOfABridgeOrGateway(t *testing.T) {
 		if err := node.AdmitClient(peer); err != nil {
 			t.Errorf("a node refused role %s: %v", role, err)
 		}
+	}
+}
+
+func TestOnlyABridgeReportsInAStatusPoll(t *testing.T) {
+	for role, isBridge := range map[security.Role]bool{
+		"": true, security.RoleBridge: true, security.RoleMonitor: false, security.RoleGateway: false,
+		security.RoleOperator: false,
+	} {
+		sent := replication.StatusRequest{
+			PeerIdleTime: 1, Bridge: replication.BridgeReport{Name: "b1"}, ListsSessions: true,
+			EtcdMembers: []replication.EtcdMember{{Name: "n1"}},
+		}
+		expected := replication.StatusRequest{ListsSessions: true}
+		if isBridge {
+			expected = sent
+		}
+		call := &serverCall{channel: &channel{peer: Peer{Identity: security.Identity{Role: role}}}}
+		_, _ = getStatus(StatusFunc(func(received *replication.StatusRequest) *replication.Status {
+			if !reflect.DeepEqual(*received, expected) {
+				t.Errorf("role %q: the backend got %+v, expected %+v", role, *received, expected)
+			}
+			return nil
+		}), call, &sent)
+	}
+}
+
+func TestGatewayCannotReportASavedBackup(t *testing.T) {
+	call := &serverCall{channel: &channel{peer: Peer{Identity: security.Identity{Role: security.RoleGateway}}}}
+	_, err := readBackup(nil, call, &replication.ReadBackupRequest{IsCancelled: true, SavedUnixMicroseconds: 1})
+	if kv.ConvertError(err).Code != kv.CodePermissionDenied {
+		t.Errorf("error = %v, expected CodePermissionDenied", err)
 	}
 }

@@ -64,7 +64,7 @@ var handlers = [mux.MethodCount]handler{
 	mux.MethodReadSeed:      bindMethod(getEndpoint, replication.Endpoint.ReadSeed),
 	mux.MethodStageSeed:     bindCall(getEndpoint, stageSeed),
 	mux.MethodScan:          bindMethod(getEndpoint, replication.Endpoint.Scan),
-	mux.MethodReadBackup:    bindMethod(getArchiver, replication.Archiver.ReadBackup),
+	mux.MethodReadBackup:    bindCall(getArchiver, readBackup),
 	mux.MethodRestore:       bindMethod(getArchiver, replication.Archiver.Restore),
 	mux.MethodInit:          bindMethod(getEndpoint, executeInit),
 	mux.MethodFreeze:        bindMethod(getEndpoint, executeFreeze),
@@ -109,8 +109,21 @@ func stageSeed(
 	return endpoint.StageSeed(replication.WithRecycler(call.ctx, new(call.body).Recycle), request)
 }
 
-// getStatus shows a node only what it needs in order to forward.
+func readBackup(
+	archiver replication.Archiver, call *serverCall, request *replication.ReadBackupRequest,
+) (*replication.BackupBlock, error) {
+	if identity := call.channel.peer.Identity; request.SavedUnixMicroseconds != 0 &&
+		identity.Role == security.RoleGateway {
+		return nil, kv.NewError(kv.CodePermissionDenied, "%s is not permitted to report a saved backup", identity)
+	}
+	return archiver.ReadBackup(call.ctx, request)
+}
+
+// getStatus takes reports only from a bridge, and shows a node only what it needs in order to forward.
 func getStatus(source statusSource, call *serverCall, request *replication.StatusRequest) (*replication.Status, error) {
+	if role := call.channel.peer.Identity.Role; role != "" && role != security.RoleBridge {
+		request = &replication.StatusRequest{ListsSessions: request.ListsSessions}
+	}
 	status, err := source.GetStatus(call.ctx, request)
 	if status == nil {
 		return nil, err
