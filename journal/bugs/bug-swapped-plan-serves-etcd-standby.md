@@ -8,7 +8,7 @@
 
 **The bridges.** A tester then showed that a swapped bridge took the primary for a standby, and renewed its dead leases for ever. A bridge now renews only beside a standby's cursor, which a primary has only until its seed's snapshot is published. `TestBridgeWithSwappedClustersKeepsNoDeadLease` covers that.
 
-**Limit.** From its restore until its first replay, a standby has the same keys as its primary had at the snapshot. A swapped gateway then has only the real primary's later epoch as evidence, so it must reach that cluster. This was read, not run.
+**Limit.** From its restore until its first replay, a standby has the same keys as its primary had at the snapshot. A swapped gateway then has only the real primary's later epoch as evidence, so it must reach that cluster. It then marks the standby as reverted, which costs that seed, as a second tester showed. No fix was attempted. `TestKnownIssueSwappedGatewayMarksARestoredStandby` is an expected failure.
 
 **Cost.** None.
 
