@@ -279,7 +279,8 @@ func (t *watchTable) addEvents(w *watch, events []kv.Event) {
 	t.head, w.knownResumeAfter = max(t.head, w.resumeAfter), w.resumeAfter
 	for remaining := events; len(remaining) > 0; {
 		// The header is not at head, because the npm client etcd3 resumes after it and more events may be pending.
-		count, revision := len(remaining), w.resumeAfter
+		var count int
+		revision := w.resumeAfter
 		switch {
 		case w.fragment:
 			count = countFragmentEvents(remaining, maxFragmentBytes)
