@@ -20,6 +20,8 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 - [fleet](fleet.md): sites migrate in waves.
 - [dropped-source](dropped-source.md): a plan may omit a retired source.
 - [dashboard](dashboard.md): the dashboard and the metrics.
+- [site-health](site-health.md), [bridge-reports](bridge-reports.md): one function grades a site, and bridges report
+  themselves.
 - [shared-disk-stall](shared-disk-stall.md): no cluster is given up while the other cannot commit either.
 - [link-failover](link-failover.md): clients leave a standby that has lost the link at once.
 - [prior-art](prior-art.md): what was taken from other systems.
@@ -42,6 +44,7 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 ## Restarts, restores and lost writes
 
 - [recovery-rules](recovery-rules.md): the rules of this section in one place.
+- [open-losses](open-losses.md): the attempt or proof behind each known loss and wrong answer.
 - [node-recovery](node-recovery.md): a node with an untrusted disk polls its peers before it votes.
 - [wait-for-every-member](wait-for-every-member.md): a restarted quorum waits for every member.
 - [restart-detection](restart-detection.md): a restart command records that all disks may be old.
@@ -168,6 +171,7 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 - [etcd-mirror-counterexamples](etcd-mirror-counterexamples.md): why the first design failed.
 - [etcd-mirror-transports](etcd-mirror-transports.md): replays travel as Raft proposals.
 - [etcd-mirror-integration](etcd-mirror-integration.md): the same orchestrator drives it.
+- [etcd-lease-load](etcd-lease-load.md): one bridge renews the standby's leases.
 - [etcd-gateway](etcd-gateway.md), [etcd-gateway-timeouts](etcd-gateway-timeouts.md),
   [etcd-gateway-overload](etcd-gateway-overload.md): the gateway's server, its choice of member and its slots.
 - [etcd-frozen-standby](etcd-frozen-standby.md): a cluster refuses writes before it is checked and erased.
@@ -205,7 +209,10 @@ This index lists the decisions in force. *Superseded* marks an entry whose desig
 - [newcomer-test](newcomer-test.md): what the manual lacked for a reader who followed it literally.
 - [flaky-tests](flaky-tests.md): why tests failed on busy machines.
 - [test-suite](test-suite.md): the known issues in Go, the short run, and tests without root.
-- Reviews: [audit](audit.md), [audit-v0.3.0](audit-v0.3.0.md),
+- [known-issue-tests](known-issue-tests.md), [degraded-links-in-ci](degraded-links-in-ci.md): what shows each known
+  issue, and which of those cases CI runs.
+- Reviews: [review-of-loosened-tests](review-of-loosened-tests.md),
+  [sample-of-regression-tests](sample-of-regression-tests.md), [audit](audit.md), [audit-v0.3.0](audit-v0.3.0.md),
   [independent-test-of-new-features](independent-test-of-new-features.md),
   [library-assumptions](library-assumptions.md), [dismissed-consensus-leads](dismissed-consensus-leads.md).
 
