@@ -99,6 +99,7 @@ The load needs 5.6 of those 8 cores. The two columns were not alternated, and [a
 | Those four after the first fixes, one at a time | All passed. That does not separate the fixes from the lower load. |
 | After the fixes, except the inspection's | 22 of 24 passed, beside a full CI run. `etcd-load-003` and `-004` **lost leases** after a delete of 100,000 keys had timed out. The first had passed before. Renewals had [waited for its replay](bugs/bug-slow-replay-expires-leases.md). |
 | After that fix, on six cores, with the restored checks | 24 of 24 passed. The longest read in a delete of 100,000 keys took 3.3 s. Earlier that hour, on busier cores and without the fix, `etcd-load-004` had lost a lease again. |
+| After two further small fixes, with `--parallel 3` | 23 of 24 passed, and none lost a lease. In `etcd-013` a rollback was forced after a partition of the source's leader, and the false quarantine of E10 **refused the next seed**. Why it made no progress for 1.9 s was not traced. |
 
 While a bridge kept its reader after every failed call, seed 342 of the simulation made no progress: the orchestrator's log had lost a detach, and the source then stopped answering for good.
 That resembles the [documented manual case](../docs/migrate-etcd.md#losing-a-cluster), and was not traced further. The bridge now does so only with a long backlog, which the simulation never has.
