@@ -12,6 +12,9 @@
 
 **A bug of that fix,** which another model tester found: when one gateway's cut from the standby ended, its whole wait counted as lag, and 6 of 16 cuts caused a detach. A wait now counts only from 2 s after that gateway last had no contact.
 
+**Another,** from a third tester: with 40% loss on one gateway's link to only the standby's leader, 5 of 11 rounds caused a detach. A wait now also counts only since the standby last completed any gateway's renewal (`TestOneGatewaysSlowLinkToTheLeaderCausesNoDetach`).
+If no other gateway renews meanwhile, nothing tells that link from a stalled leader, and the detach remains. Kills of that leader caused none in 20 rounds.
+
 **Cost.** A standby whose leader renews nothing for about 1 s is detached, although it replays. It needs a seed if its own leases expire meanwhile. The script's longest gap between two answered renewals is 3.4 s instead of 11 to 12 s.
 
 **Tests.** `TestStandbyThatRenewsNothingIsDetached`, `TestEndOfOneGatewaysCutCausesNoDetach` and `TestShortOrAbandonedWaitOfARenewalCausesNoDetach` in `test/etcdmirror`.

@@ -191,6 +191,21 @@ func TestEndOfOneGatewaysCutCausesNoDetach(t *testing.T) {
 	})
 }
 
+func TestOneGatewaysSlowLinkToTheLeaderCausesNoDetach(t *testing.T) {
+	runInSyncMode(t, func(r scriptedRun) {
+		healthy, slow, end := r.gateways[0].Gateway, r.gateways[1].Gateway, r.now+5*time.Second
+		leaseIDs := []int64{r.grantLease(healthy, longTTL)}
+		slow.Clusters[protocol.Source] = stalledLeader{connection{r.processes[1], protocol.Source}, 0, end}
+		r.startTask(func() { _, _ = slow.Renew(r.ctx, leaseIDs) })
+		for ; r.now < end; r.sleep(100 * time.Millisecond) {
+			if ttls, err := healthy.Renew(r.ctx, leaseIDs); err != nil || ttls[0] != longTTL {
+				r.reportFailure("the renewal returned %v and %v, expected %d", ttls, err, longTTL)
+			}
+		}
+		r.requireRecovery(time.Second, "")
+	})
+}
+
 func TestBridgeWithSwappedClustersKeepsNoDeadLease(t *testing.T) {
 	runScript(t, func(r scriptedRun) {
 		bridge := &etcd.Bridge{Site: r.getOtherSite(migrationID, true), ReportError: func(protocol.Side, error) {}}

@@ -123,7 +123,7 @@ func (m *Monitor) DescribeWithGateways(side protocol.Side, gateways []GatewaySta
 const reconnectionDelay = 2 * time.Second
 
 // measureRenewalWait returns the longest ConfirmationWaits.Renewal, without the time that a gateway's own cut from
-// standby explains. It needs m.mutex.
+// standby explains, and only since standby last completed any gateway's renewal. It needs m.mutex.
 func (m *Monitor) measureRenewalWait(gateways []GatewayStatus, standby protocol.Side, now time.Duration,
 ) (longest time.Duration) {
 	for _, gateway := range gateways {
@@ -132,6 +132,11 @@ func (m *Monitor) measureRenewalWait(gateways []GatewayStatus, standby protocol.
 		}
 		if gateway.Waits != nil && gateway.Epoch.Primary != standby {
 			longest = max(longest, min(gateway.Waits.Renewal, now-m.reconnectionTimes[gateway.Name]))
+		}
+	}
+	for _, gateway := range gateways {
+		if gateway.Waits != nil && gateway.Waits.SinceRenewal != nil && gateway.Epoch.Primary != standby {
+			longest = min(longest, *gateway.Waits.SinceRenewal)
 		}
 	}
 	return longest

@@ -28,6 +28,8 @@ type ConfirmationWaits struct {
 	// Renewal is for how long renewals have waited while the standby has completed none. Only its leader can, so a
 	// stall of that member need not delay the mirror.
 	Renewal time.Duration
+	// SinceRenewal is the time since the standby last completed one of this gateway's renewals, or nil.
+	SinceRenewal *time.Duration `json:",omitempty"`
 }
 
 // renewalWait follows a gateway's renewals on the standby.
@@ -35,6 +37,8 @@ type renewalWait struct {
 	callCount int
 	// start is the later of the first call and the last success. retryDeadline is 0 after a success.
 	start, retryDeadline time.Duration
+	// successTime is nil before the first success.
+	successTime *time.Duration
 }
 
 func (w renewalWait) isActive(now time.Duration) bool {
@@ -56,7 +60,7 @@ func (g *Gateway) renewOnStandby(ctx context.Context, epoch protocol.Epoch, leas
 	defer g.mutex.Unlock()
 	wait.callCount--
 	if now := g.Clock.GetTime(); err == nil {
-		wait.start, wait.retryDeadline = now, 0
+		wait.start, wait.retryDeadline, wait.successTime = now, 0, &now
 	} else {
 		wait.retryDeadline = now + renewalRetryGap
 	}
@@ -82,8 +86,12 @@ func (g *Gateway) GetWaits() ConfirmationWaits {
 	}
 	waits := ConfirmationWaits{Oldest: getAge(g.oldestWait)}
 	standby, now := g.epoch.Primary.GetOther(), g.Clock.GetTime()
-	if wait := g.renewalWaits[standby]; g.epoch.IsSync() && wait.isActive(now) {
+	wait := g.renewalWaits[standby]
+	if g.epoch.IsSync() && wait.isActive(now) {
 		waits.Renewal = now - wait.start
+	}
+	if wait.successTime != nil {
+		waits.SinceRenewal = new(now - *wait.successTime)
 	}
 	switch position, isFollowing := g.sides[standby].state.GetPosition(g.epoch); {
 	case !isFollowing:
