@@ -3,7 +3,6 @@ package grpcserver
 import (
 	"bufio"
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -187,12 +186,20 @@ func (r *httpResponse) Write(data []byte) (int, error) {
 	}
 	// Some clients parse each chunk as a message, as etcd sends it. net/http frames each Write, so this one chunk
 	// bypasses it. A flushed response without a length is chunked, and has nothing buffered.
-	var size byteCounter
-	err := cmp.Or(writeMessage(&size, "", ""), http.NewResponseController(r.ResponseWriter).Flush())
-	if err == nil {
-		err = writeMessage(progressWriter{r.chunkedConn, r.account}, fmt.Sprintf("%x\r\n", int(size)), "\r\n")
+	if err := http.NewResponseController(r.ResponseWriter).Flush(); err != nil {
+		return 0, err
 	}
-	return len(data), err
+	return len(data), writeSingleChunk(progressWriter{r.chunkedConn, r.account}, writeMessage)
+}
+
+// writeSingleChunk calls writeMessage twice, first to count its bytes. That is progress too: it can take seconds, for
+// which the client must not be evicted.
+func writeSingleChunk(output progressWriter, writeMessage func(_ io.Writer, prefix, suffix string) error) error {
+	var size byteCounter
+	if err := writeMessage(progressWriter{&size, output.account}, "", ""); err != nil {
+		return err
+	}
+	return writeMessage(output, fmt.Sprintf("%x\r\n", int(size)), "\r\n")
 }
 
 type byteCounter int
@@ -205,7 +212,7 @@ func (c *byteCounter) Write(data []byte) (int, error) {
 // progressWriter reports what it writes as the progress of account.
 type progressWriter struct {
 	output  io.Writer
-	account *budget.Account
+	account interface{ RecordProgress(size int) }
 }
 
 func (w progressWriter) Write(data []byte) (total int, err error) {
