@@ -230,7 +230,9 @@ These are past runs. [Performance](../docs/performance.md) has the current figur
 - Many machines: [separate-machines](separate-machines.md), [wide-load](wide-load.md),
   [wide-load-second-series](wide-load-second-series.md), [wide-load-third-series](wide-load-third-series.md),
   [full-size-after-the-speed-work](full-size-after-the-speed-work.md), [etcd-at-full-size](etcd-at-full-size.md).
-- Faults: [fault-matrix](fault-matrix.md), [matrix-sample](matrix-sample.md).
+- Faults: [fault-matrix](fault-matrix.md), [matrix-sample](matrix-sample.md), [final-record](final-record.md),
+  [reproduction-scripts](reproduction-scripts.md).
+- The last fixes: [cost-of-the-last-fixes](cost-of-the-last-fixes.md).
 - Single components: [component-measurements](component-measurements.md).
 - Faults, backups, gateways and TLS: [feature-measurements](feature-measurements.md).
 

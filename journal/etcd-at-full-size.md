@@ -15,7 +15,7 @@ So each member gets a virtual machine. Three more run the gateways, the bridges 
 Through gateways that rate made writes wait 13 s during the seed. At 1,680 writes/s, a quarter of what etcd alone carried, one migration into v2 passed.
 Of two into 3.7, one finished with a write of 3.9 s, and one collapsed in a promote. One from 3.4 collapsed in its seed.
 The runs found three causes in the product, which are fixed: [renewals](bugs/bug-renewals-collapse-etcd.md), [work on the leader](bugs/bug-seed-stalls-large-etcd-leader.md) and [a timeout](bugs/bug-inspection-of-large-etcd-times-out.md).
-They and the matrix also found [faults of `bench`](bugs/bug-bench-misjudges-etcd.md).
+They and the matrix also found [faults of `bench`](bugs/bug-bench-misjudges-etcd.md). [Two later runs](#after-the-reduction-of-the-work-for-leases) did not pass either.
 
 ## Method
 
@@ -72,7 +72,7 @@ In the last five runs the orchestrators were restarted in turn during the seed, 
 - **Gateways send everything to the leader.** At 1,750 writes/s it sent 7,300 watch responses, 3,700 renewals and 2,400 other answers a second, on 2.7 cores, with a flat profile. Direct clients spread over three members.
   Sending writes to followers was not built: the inspection, the counts and the backlogs stall followers for seconds on purpose, which would fail those writes.
 - **An etcd standby's leader has several jobs.** Each bridge renews every lease there and lists all anchors, at 0.1 to 0.3 s a listing. In sync mode the gateways' renewals and reads come on top, and a promote renews all leases again.
-  In the second promote at 1,680 writes/s, that leader had 11 to 30% idle time, and its followers mostly over 75%. That this caused both collapses is a guess. [That work was later reduced](etcd-lease-load.md), without another run at this size.
+  In the second promote at 1,680 writes/s, that leader had 11 to 30% idle time, and its followers mostly over 75%. That this caused both collapses is a guess. [That work was later reduced](etcd-lease-load.md), and two more runs are [below](#after-the-reduction-of-the-work-for-leases).
 - **The verification inspects the source again,** and a mirror lag above the gate for a few seconds [interrupted it](bugs/bug-verification-restarts-after-lag.md).
 - **A mass expiry is final.** etcd 3.5 then spends its time on revocations, and the clients' replacements expire too.
 
@@ -112,3 +112,40 @@ A model that had not written them read the three changes to the bench's judgemen
 - The direct comparison skipped a standby's backlog of over 16,000 revisions, so `history_fork` did not cover a long catch-up.
 
 The runs above that followed those changes, among them the matrix, had the looser checks. Without them, E10 can fail a case, and the bench's own watch can stall a standby at full size.
+
+## After the reduction of the work for leases
+
+**Question.** Now that many leases [take less work](etcd-lease-load.md), does a migration from 3.5 to 3.7 with TLS, 2,000,000 keys and the longer TTLs get from the seed to the retire, with a rollback?
+The target starts five minutes after the snapshot. No write may fail or wait over 2 s, and no lease may be lost. Earlier it collapsed in a promote at 2,800 writes/s, and in one of two runs at 1,680.
+One machine cannot answer that, for the reasons above, so the same nine are used. The first rate is 2,800 writes/s, followed by 4,480 after a pass or 1,680 after a failure.
+
+**Answer: no.** Writes waited 2.7 s at 2,800 writes/s and 2.8 s at 1,680. At 1,680 both promotes and the rollback stayed under 1.3 s, in one run. At 2,800 no promote was reached, so that collapse is untested.
+The direct watch of `bench` disturbed both runs, and neither has a final scan of the target.
+
+Both ran commit `c3084dbf` on one set of machines, of 64 cores in all, for 42 core-hours. The copy and the restore took about 60 s of the five minutes.
+The source's leader was on the machine with the least stolen time: moved there during the first preload, and elected there in the second run.
+
+| Writes/s | Result | Stolen, %: source (its leader); target; gateways |
+|---|---|---|
+| 2,800 | **The seed exceeded its timeout of 1,200 s**, in the verification. No write failed, no lease was lost, and no invariant was broken. Writes took under 0.8 s, except for **2,252** and **2,668 ms** when the source began each of its two compactions, of 1,800,000 and 870,000 revisions. | 0.5 to 12 (0.5); 4 to 13; 12 |
+| 1,680 | Seed 601 s, promotes 6.3 and 5.1 s, rollback 3.9 s, retire 19 s, with no failed write. The longest write was 884 ms in the seed, 1,283 ms around the handovers, **2,211 ms** while `bench` scanned the source, and **2,760 ms** in the retire. **It collapsed after the retire**, when the watch of `bench` returned: 2,094 writes failed and 33,386 leases were lost. | 5 to 9 (5); 4 to 13; 15 |
+
+### The watch of `bench`
+
+At 2,800 writes/s the target started 1,000,000 revisions behind. After ten minutes it was still 320,000 behind and losing ground, and its members stalled for up to 2.5 s.
+The only watcher there was [that of `bench`](bugs/bug-bench-misjudges-etcd.md), which no longer skips a backlog. So the load's machine was partitioned from the target's members; the clients use only the gateways.
+The replay rose at once from under 3,000 to about 10,000 revisions/s, and caught up in 50 s, while the target's compaction still ran. The verification then took two minutes, and succeeded 40 s after the timeout had ended the load.
+
+The second run had that partition from its start, and caught up with 620,000 revisions in about 60 s. Healing it after the retire, for the final scan, was a mistake: the load had 10 s left.
+The watch began 800,000 revisions behind on what was now the only cluster, and writes stopped within 2 s. No earlier write had failed. The report dates ten of the lost leases, all later, and not the others.
+By that timing, one direct watch with such a backlog collapses etcd 3.7 under this load. That was not repeated without gateways.
+
+That run's invariants therefore **failed**: the lost leases, no final scan, and 276 unexplained revisions. The ten reported ones are from the first second of the retire.
+They are probably the removal of reserved keys, which the checker learns of only from that watch. That was not confirmed.
+
+### What stands in the way now
+
+- **A compaction that the seed has postponed** delays writes on the source, at 2,800 writes/s beyond 2 s. Its leader had 0.3% of stolen time then. etcd alone was not measured with such a compaction.
+- **The waits at 1,680 writes/s have several possible causes.** In those 15 s the gateways' machine had 31% of stolen and 6% of idle time, and the target's followers 35% stolen.
+  The first wait came 60 s after the second promote, when about 1,500 leases ended within 10 s; presumably those of crashed clients, whose TTLs each handover had restarted. The second came with the retire's election.
+- **`bench` cannot judge this size** while its watch follows a long backlog on a cluster under load. Until that changes, keep it from the target until the load has ended, and allow the seed more than 1,200 s.

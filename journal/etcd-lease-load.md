@@ -39,7 +39,7 @@ The changes were measured only together, and with [that to the gateways' renewal
 | 2 | 207 and 786 | 19% and 12% | 170 and 234 | 0 |
 | 3 | 220 and 904 | 0 | 159 and 329 | 0 |
 
-No finished run failed a write or lost a lease. Only round 3 had equal conditions, so this shows a shorter wait on few cores, and not that the collapse is gone. The runs at full size were not repeated.
+No finished run failed a write or lost a lease. Only round 3 had equal conditions, so this shows a shorter wait on few cores, and not that the collapse is gone. Two [runs at full size](etcd-at-full-size.md#after-the-reduction-of-the-work-for-leases) followed.
 
 **Cost.** The second promote took 2.3 to 8.1 s, with a median of 5.5, instead of 2.3 to 3.3 s. If the sending bridge fails, a delegated lease has half of its TTL left instead of three quarters.
 By a tester's reading, a bridge that replays while only its renewals fail now costs a seed, because the other takes the replays as proof that it renews. A dead connection is replaced after 5 s, so that takes a faulty proxy. It was not reproduced.

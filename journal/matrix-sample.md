@@ -67,3 +67,15 @@ a follower's catch-up. Both builds ran at once at scale 0.04, on three cores eac
 | `d0340308` | 1,039, 552, 927 | 1,039, 824, 1,145 |
 
 So the regression does not show. The build of the two slow runs was not repeated.
+
+## A later sample
+
+`50ea59e3` ran 32 of the 165 cases at scale 0.1, three at a time on 15 cores that were about 85% busy, with no stolen time. **30 passed.** None broke an invariant or lost a lease. The machine was never quiet for long enough to run the rest.
+
+| Failure | Cause |
+|---|---|
+| `matrix-029`: a write of 2,030 ms and staleness of 2,407 ms, when the target's leader was paused in a move | Not traced. The generator was up to 477 ms late. |
+| `retired-source-restored-etcd-clients`: 12 failed writes | The scenario kills the retired nodes and permits no failed write, but clientv3 does not repeat one that is in flight. Alone on four cores it had 1, 0 and 0, and `3723a2d4` none in three runs. The scenario is unchanged. |
+
+`matrix-007`, which had once shown a staleness of 2.4 s, passed with 290 ms; that is a rerun and no fix.
+An earlier attempt on saturated cores failed the time limits in all of its seven cases, with writes of up to 53 s. The five that were read had kept their invariants and leases, and all seven passed in this sample.
