@@ -70,7 +70,7 @@ So the regression does not show. The build of the two slow runs was not repeated
 
 ## A later sample
 
-`50ea59e3` ran 32 of the 165 cases at scale 0.1, three at a time on 15 cores that were about 85% busy, with no stolen time. **30 passed.** None broke an invariant or lost a lease. The machine was never quiet for long enough to run the rest.
+`50ea59e3` ran 32 of the 165 cases at scale 0.1, three at a time on 15 cores that were about 85% busy. **30 passed.** None broke an invariant or lost a lease. The machine was never quiet for long enough to run the rest.
 
 | Failure | Cause |
 |---|---|
