@@ -49,6 +49,8 @@ func (n *Node) HasLink() bool { return n.current.Load().Control.Link.State != re
 // runUpgrades makes the primary's leader raise the feature version once every party's build supports a higher one.
 func (n *Node) runUpgrades(ctx context.Context) {
 	supportedRoundCount := 0
+	// A restore can begin and end between two rounds.
+	var knownRestore replication.RestoreRecord
 	wakeup.RunEvery(ctx, upgradeInterval, func() {
 		v := n.current.Load()
 		current := v.Control.GetFeatureVersion()
@@ -57,8 +59,9 @@ func (n *Node) runUpgrades(ctx context.Context) {
 			supportedRoundCount = 0
 		}
 		switch {
-		case !v.IsReady():
+		case !v.IsReady() || v.Control.Restore != knownRestore:
 			// Gateways connect only once a restore has given the cluster its keyspace.
+			knownRestore = v.Control.Restore
 			supportedRoundCount = -int(versionHoldDuration / upgradeInterval)
 		case current >= version.Current:
 		case v.Control.IsOutdated() && !v.IsPrimary():

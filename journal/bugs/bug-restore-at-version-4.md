@@ -38,3 +38,6 @@ A node of v0.3.0 or earlier proposes the put without that check, and the replica
 **Test.** `TestRestoredClusterGivesOlderGatewaysTimeToConnect`.
 
 The same tester found that the manual was wrong about the plan's `migration` field: v0.3.0 refuses it, and does not ignore it. The upgrade step now says so.
+
+**A race in that wait,** found by `go test ./...` on two cores. It began only if one of the rounds, 200 ms apart, saw the cluster before the restore had ended. `TestRestoredClusterGivesOlderGatewaysTimeToConnect` failed 11 of 36 runs by itself.
+A new restore record now starts the wait too, and the test is unchanged.
